@@ -115,9 +115,7 @@ def test_supported_shapes_are_refreshed_incrementally(events_cluster, connection
         executions = {sql: run_and_compare(connection, sql) for sql in INCREMENTAL_QUERIES}
         return {sql: kind for sql, kind in executions.items() if kind != "incremental"}
 
-    assert set(list_other_executions().values()) == {
-        "full: the query has not recurred, apart from its time bounds"
-    }
+    assert list_other_executions() == {}
     assert list_other_executions() == {}
     wait_until(lambda: not get_metric(events_cluster, "fill_pending_templates"), "filling ends")
     events_cluster.execute(
@@ -135,16 +133,24 @@ def test_other_shapes_run_in_full_and_say_why(connection):
         assert reason in execution
 
 
-def test_parameters_can_be_bounds_and_filters(connection):
+def test_parameters_can_be_bounds_and_filters(start_cluster):
+    cluster = start_cluster("--query-arg=--reuse-min-rows=0")
+    cluster.execute(
+        f"CREATE TABLE events {COLUMNS}", INSERT_EVENTS.format(table="events", start=0, end=400_000)
+    )
+    cluster.seal()
     sql = "SELECT count(*) FROM events WHERE time >= %s AND priority = %s AND id > %s"
     start = datetime.datetime(2026, 3, 28, 20, tzinfo=datetime.UTC)
-    for minute_count, priority, expected in [
-        (0, "low", "full"),
-        (1, "high", "full"),
-        (2, "low", "incremental"),
-    ]:
-        bound = start + datetime.timedelta(minutes=minute_count)
-        assert run_and_compare(connection, sql, [bound, priority, 7]).startswith(expected)
+    with QueryClient(cluster).connect_postgres() as connection:
+        for minute_count, priority, is_filled in [
+            (0, "low", True),
+            (1, "high", True),
+            (2, "low", False),
+        ]:
+            filled_row_count = get_metric(cluster, "filled_rows_total")
+            bound = start + datetime.timedelta(minutes=minute_count)
+            assert run_and_compare(connection, sql, [bound, priority, 7]) == "incremental"
+            assert (get_metric(cluster, "filled_rows_total") > filled_row_count) == is_filled
 
 
 def test_result_survives_seals_that_change_only_other_columns(events_cluster, connection):
@@ -177,35 +183,3 @@ def test_unused_left_join_is_removed_only_while_its_key_is_unique(events_cluster
             append_events(events_cluster)
             explanation = run_and_compare(connection, sql)
         assert (explanation == "incremental") == is_unique
-
-
-def test_client_scans_few_new_rows_and_leaves_their_fill_to_the_background(start_cluster):
-    cluster = start_cluster("--query-arg=--warm-up-time=0s")
-    cluster.execute(
-        f"CREATE TABLE events {COLUMNS}",
-        INSERT_EVENTS.format(table="events", start=0, end=3_000_000),
-    )
-    cluster.seal()
-    sql = """SELECT max(md5(repeat(id::VARCHAR, 100))), count(*) FROM events
-        WHERE time >= '2026-03-28 14:01:02.5' AND time < '{}-01-01' AND id % 3 = 1"""
-    years = itertools.count(2030)
-    with QueryClient(cluster).connect_postgres() as connection:
-
-        def is_filled():
-            explanation = run_and_compare(connection, sql.format(next(years)))
-            return explanation == "incremental" and not get_metric(
-                cluster, "fill_pending_templates"
-            )
-
-        wait_until(is_filled, "the background has filled the template")
-        cluster.execute(INSERT_EVENTS.format(table="events", start=3_000_000, end=3_000_900))
-        cluster.seal()
-        assert run_and_compare(connection, sql.format(next(years))) == "incremental"
-        filled_row_count = get_metric(cluster, "filled_rows_total")
-        cluster.execute(INSERT_EVENTS.format(table="events", start=3_000_900, end=3_700_000))
-        cluster.seal()
-        wait_until(
-            lambda: get_metric(cluster, "filled_rows_total") > filled_row_count + 500_000,
-            "the background has filled the new rows",
-        )
-        assert run_and_compare(connection, sql.format(next(years))) == "incremental"

@@ -116,24 +116,20 @@ def test_old_snapshot_is_read_locally_with_copied_partial_results(cluster):
     assert sum_metric(cluster, "copied_partial_bytes_total") > copied_bytes
 
 
-def test_query_recurs_although_each_service_has_seen_it_once(cluster):
+def test_only_the_first_of_the_services_fills_a_query(cluster):
     old_id = cluster.seal()
     cluster.execute("UPDATE events SET charge = charge + 1 WHERE id = 2")
     cluster.seal()
-    sql, executions = create_query("max(id % 1013)"), []
+    sql = create_query("max(id % 1013)")
     for index, name in enumerate(NAMES):
         client = QueryClient(cluster, index)
         client.send("SELECT 1")
-        initial_count = sum_metric(cluster, "prefetched_blocks_total", [name])
+        copied_bytes = sum_metric(cluster, "copied_partial_bytes_total", [name])
         # An old snapshot is read by the service that receives the query.
         reply = client.send(f"{sql} AND time > '2026-03-29 01:02:03'", old_id)
-        assert list(reply["rows"][0].values()) == [1012]
-        executions.append(reply["execution"].split(":")[0])
-    assert executions == ["full", "incremental", "incremental", "incremental"]
-    wait_until(
-        lambda: sum_metric(cluster, "prefetched_blocks_total", [name]) > initial_count,
-        "the last service has prefetched the row group at the window's start",
-    )
+        assert (list(reply["rows"][0].values()), reply["execution"]) == ([1012], "incremental")
+        has_copied = sum_metric(cluster, "copied_partial_bytes_total", [name]) > copied_bytes
+        assert has_copied or index == 0
 
 
 def test_owner_applies_the_limits_of_the_clients_token(cluster):

@@ -96,6 +96,6 @@ def test_functions_and_casts_survive_printing(reuse_cluster):
             # The service exports these types in its own way.
             if types and not any(name in types[0] for name in ("UHUGE", "BIT", "TIME WITH", "NUM")):
                 execution = checker.check_query(sql)
-                printed_count += "no aggregation" in execution or "recurred" in execution
+                printed_count += "no aggregation" in execution or execution == "incremental"
         print(f"{printed_count} of {len(sample)} calls ran as printed")
         assert printed_count > len(sample) / 3

@@ -24,7 +24,7 @@ def test_session_switches_and_explains_reuse(reuse_cluster, session_class):
         contextlib.closing(session_class(reuse_cluster)) as session,
         contextlib.closing(session_class(reuse_cluster)) as other_session,
     ):
-        assert "has not recurred" in get_execution(session)
+        assert get_execution(session) == "incremental"
         statements = ["RESET pagelayer.reuse", "SET SESSION pagelayer.reuse TO 'on';"]
         for statement in statements + ["DISCARD ALL"] * (session_class is PostgresSession):
             session.execute("SET pagelayer.reuse = off")

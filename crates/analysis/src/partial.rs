@@ -242,6 +242,15 @@ impl PartialQuery {
         self.time_column.is_some()
     }
 
+    /// The stored values in one second, if the time column is a timestamp.
+    pub fn get_time_values_per_second(&self) -> Option<i64> {
+        match &self.time_column.as_ref()?.1 {
+            DataType::TimestampNanoseconds => Some(1_000_000_000),
+            DataType::Date => None,
+            data_type => Some(1_000_000 / data_type.get_unit_microseconds()?),
+        }
+    }
+
     /// Whether it avoids a time zone conversion for each row, and so is faster than the original.
     pub fn groups_by_minute(&self) -> bool {
         self.regrouping.is_some()

@@ -236,13 +236,14 @@ impl PeerPort {
         let template = database
             .planner
             .cells
-            .store
+            .get_store()
             .find_template(Fingerprint(request.template_digest))?;
         if *database.dispatcher.runner.get_compatibility().await.ok()? != request.compatibility {
             return None;
         }
         let export = move || {
             let (headers, rows) = template
+                .cells
                 .export_partials(&request.fingerprints, MAX_EXPORTED_BYTES)
                 .ok()??;
             Some((headers, encode_rows(&rows.into()).ok()?))

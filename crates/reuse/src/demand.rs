@@ -1,38 +1,55 @@
-//! Decides from a template's requests whether, and for which times, its partial results are kept up.
+//! Decides from a template's requests whether, and for which windows, its cells are kept up.
 
 use std::time::{Duration, Instant};
 
-use pagelayer_analysis::TimeRange;
+use pagelayer_analysis::TimeSet;
+
+use crate::window::{Prediction, WallTime, Window};
 
 /// After this long without a request, a template keeps its partial results but gets no new ones.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
+/// For this long after a request, a window is prepared for each snapshot. A first request may be the last.
+const HOT_DURATION: Duration = Duration::from_secs(600);
+const FIRST_HOT_DURATION: Duration = Duration::from_secs(90);
+const MAX_WINDOW_COUNT: usize = 8;
+/// A request counts half after this long.
+const RATE_HALVING_TIME: Duration = Duration::from_secs(600);
 const FIRST_SUSPENSION: Duration = Duration::from_secs(1);
 const MAX_SUSPENSION_DOUBLINGS: u32 = 12;
-/// Between two requests, filling may scan the window this often. It stops if eviction or updates
-/// undo its work.
-const MAX_WINDOW_SCAN_COUNT: u64 = 3;
-/// A first fill ranks with a template that lags by this many rows.
-const FIRST_FILL_ROW_COUNT: u64 = 1_500_000;
-/// First fills with few requests rank equally. The largest tables would otherwise come first,
-/// because several dashboards share their templates.
-const FIRST_FILL_REQUEST_COUNT: u32 = 8;
+/// An evicted template is suspended for about a minute at first.
+const EVICTION_DOUBLINGS: u32 = 6;
+
+#[derive(Debug)]
+struct RecentWindow {
+    window: Window,
+    requested_at: Instant,
+    hot_duration: Duration,
+}
+
+/// The last maintenance of a template.
+#[derive(Clone, Copy, Debug)]
+pub struct Preparation {
+    pub snapshot_id: u64,
+    /// When the interiors were built.
+    pub prepared_at: Instant,
+    /// Otherwise the background has yet to load the later edges.
+    pub is_finished: bool,
+}
 
 #[derive(Debug)]
 pub struct Demand {
     request_count: u32,
     pub last_request_at: Instant,
-    /// The earliest start of the recent windows, and when it was requested.
-    start: (i64, Instant),
-    /// `i64::MAX` once the windows follow new rows.
-    end: i64,
-    /// The start of the last window, and the table's newest time at that request.
-    last_start: (i64, i64),
-    has_start_moved: bool,
-    /// The rows that filling has scanned since the last request, and those appended meanwhile.
-    filled_row_count: u64,
-    appended_row_count: u64,
-    /// The table's row count when nothing was left to fill, and the time of that.
-    last_completion: Option<(u64, Instant)>,
+    /// The decayed count of the requests, at `last_request_at`.
+    recent_count: f32,
+    /// The last requested comes last.
+    windows: Vec<RecentWindow>,
+    /// `None` if a window has not been prepared.
+    pub preparation: Option<Preparation>,
+    /// Some row groups of its windows have no cells.
+    pub is_incomplete: bool,
+    /// The memory of its edges when they were last loaded ahead.
+    pub edge_bytes: u64,
     failure_count: u32,
     suspension: Option<(String, Instant)>,
 }
@@ -42,44 +59,57 @@ impl Demand {
         Self {
             request_count: 0,
             last_request_at: now,
-            start: (i64::MAX, now),
-            end: i64::MIN,
-            last_start: (i64::MAX, i64::MAX),
-            has_start_moved: false,
-            filled_row_count: 0,
-            appended_row_count: 0,
-            last_completion: None,
+            recent_count: 0.0,
+            windows: Vec::new(),
+            preparation: None,
+            is_incomplete: false,
+            edge_bytes: 0,
             failure_count: 0,
             suspension: None,
         }
     }
 
-    /// `count` exceeds 1 if an earlier request was not recorded.
+    /// `count` exceeds 1 if an earlier request was not recorded. `newest_time` is the table's latest.
     pub fn record_requests(
         &mut self,
         count: u32,
-        window: TimeRange,
+        times: &TimeSet,
         newest_time: i64,
-        now: Instant,
+        (now, wall_time): (Instant, WallTime),
     ) {
-        if window.min <= self.start.0 || now - self.start.1 > IDLE_TIMEOUT {
-            self.start = (window.min, now);
+        self.recent_count = self.get_rate(now) + count as f32;
+        (self.request_count, self.last_request_at) =
+            (self.request_count.saturating_add(count), now);
+        if times.get_ranges().is_empty() {
+            return;
         }
-        // A copied template has had no earlier request here, and most windows that start move.
-        self.has_start_moved = window.min != self.last_start.0 && window.min != i64::MIN;
-        self.last_start = (window.min, newest_time);
-        let has_moved = self.request_count > 0 && window.max != self.end;
-        self.end = if has_moved || window.max >= newest_time {
-            i64::MAX
-        } else {
-            window.max
+        (self.windows).retain(|recent| now - recent.requested_at < IDLE_TIMEOUT);
+        let index =
+            (self.windows.iter()).rposition(|recent| recent.window.is_same(times, wall_time));
+        let old = index.map(|index| self.windows.remove(index));
+        if !old.as_ref().is_some_and(|old| old.is_hot(now)) {
+            self.preparation = None;
+        }
+        let (window, hot_duration) = match old {
+            Some(RecentWindow { mut window, .. }) => {
+                window.record_request(times, newest_time, wall_time);
+                (window, HOT_DURATION)
+            }
+            None => (
+                Window::new(times, newest_time, wall_time),
+                FIRST_HOT_DURATION,
+            ),
         };
-        self.request_count = self.request_count.saturating_add(count);
-        (
-            self.last_request_at,
-            self.filled_row_count,
-            self.appended_row_count,
-        ) = (now, 0, 0);
+        if self.windows.len() == MAX_WINDOW_COUNT {
+            let is_single = |recent: &RecentWindow| recent.hot_duration == FIRST_HOT_DURATION;
+            self.windows
+                .remove(self.windows.iter().position(is_single).unwrap_or(0));
+        }
+        self.windows.push(RecentWindow {
+            window,
+            requested_at: now,
+            hot_duration,
+        });
     }
 
     /// Another service has seen the template recur.
@@ -87,109 +117,99 @@ impl Demand {
         self.request_count = self.request_count.max(2);
     }
 
-    pub fn is_suspended(&self, now: Instant) -> bool {
-        self.suspension.as_ref().is_some_and(|(_, end)| now < *end)
-    }
-
-    pub fn get_times(&self) -> TimeRange {
-        TimeRange::new(self.start.0, self.end)
-    }
-
-    /// The window of a request now, and whether its start follows the table's `newest_time`.
-    pub(crate) fn predict_window(&self, newest_time: i64) -> (TimeRange, bool) {
-        let (start, earlier_time) = self.last_start;
-        let shift = match self.has_start_moved && earlier_time != i64::MIN {
-            true => newest_time.saturating_sub(earlier_time).max(0),
-            false => 0,
-        };
-        (
-            TimeRange::new(start.saturating_add(shift), self.end),
-            self.has_start_moved,
-        )
+    /// Is proportional to the recent requests in a second.
+    pub fn get_rate(&self, now: Instant) -> f32 {
+        let age = now - self.last_request_at;
+        self.recent_count * (-age.div_duration_f32(RATE_HALVING_TIME)).exp2()
     }
 
     /// Fails with the reason for which the template gets no new partial results.
-    pub fn check_active(&self, now: Instant) -> Result<(), &str> {
+    pub fn check_suspension(&self, now: Instant) -> Result<(), &str> {
         match &self.suspension {
             Some((reason, end)) if now < *end => Err(reason),
-            _ if self.request_count < 2 || now - self.last_request_at > IDLE_TIMEOUT => {
-                Err("the query has not recurred, apart from its time bounds")
-            }
             _ => Ok(()),
         }
     }
 
-    /// Whether the template may have enough missing rows to fill them now.
-    pub fn is_due(
+    /// Whether it has recurred, and is neither idle nor suspended.
+    pub fn is_maintained(&self, now: Instant) -> bool {
+        self.request_count >= 2
+            && now - self.last_request_at < IDLE_TIMEOUT
+            && self.check_suspension(now).is_ok()
+    }
+
+    /// Whether some window is prepared for each snapshot.
+    pub fn is_hot(&self, now: Instant) -> bool {
+        self.windows.iter().any(|recent| recent.is_hot(now))
+    }
+
+    /// The requests of the hot windows within `duration`.
+    pub fn predict_requests(
         &self,
-        table_row_count: u64,
-        batch_row_count: u64,
-        max_age: Duration,
-        now: Instant,
-    ) -> bool {
-        self.check_active(now).is_ok()
-            && self
-                .last_completion
-                .is_none_or(|(row_count, completed_at)| {
-                    table_row_count.abs_diff(row_count) > batch_row_count
-                        || now - completed_at > max_age
-                })
+        (now, wall_time): (Instant, WallTime),
+        duration: Duration,
+    ) -> Vec<Prediction> {
+        let windows = self.windows.iter().filter(|recent| recent.is_hot(now));
+        Vec::from_iter(windows.flat_map(|recent| {
+            recent
+                .window
+                .predict_requests(wall_time.microseconds, duration)
+        }))
     }
 
-    /// Estimates the rows that filling now would spare its requests.
-    pub fn get_priority(&self, table_row_count: u64) -> u64 {
-        let (missing_row_count, request_count) = match self.last_completion {
-            Some(_) => (
-                self.count_new_rows(table_row_count),
-                self.request_count.max(1),
-            ),
-            None => (
-                FIRST_FILL_ROW_COUNT,
-                (self.request_count / FIRST_FILL_REQUEST_COUNT).max(2),
-            ),
-        };
-        missing_row_count.saturating_mul(request_count.ilog2().into())
+    /// The times that any recent window selects within `duration`.
+    pub fn predict_times(&self, wall_time: WallTime, duration: Duration) -> TimeSet {
+        let predictions = (self.windows.iter()).flat_map(|recent| {
+            recent
+                .window
+                .predict_requests(wall_time.microseconds, duration)
+        });
+        TimeSet::from_iter(predictions.map(|prediction| prediction.get_hull()))
     }
 
-    /// Whether a request waits for filling to start or to end.
-    pub fn is_incomplete(&self) -> bool {
-        self.last_completion.is_none()
+    /// Maintenance is not possible on the snapshot, for example because a dimension has changed.
+    pub fn skip_snapshot(&mut self, snapshot_id: u64, now: Instant) {
+        self.is_incomplete = false;
+        self.preparation = Some(Preparation {
+            snapshot_id,
+            prepared_at: now,
+            is_finished: true,
+        });
     }
 
-    pub fn mark_incomplete(&mut self) {
-        self.last_completion = None;
-    }
-
-    pub fn record_completion(&mut self, table_row_count: u64, now: Instant) {
-        self.appended_row_count += self.count_new_rows(table_row_count);
-        self.last_completion = Some((table_row_count, now));
-    }
-
-    fn count_new_rows(&self, table_row_count: u64) -> u64 {
-        (self.last_completion).map_or(0, |(row_count, _)| {
-            table_row_count.saturating_sub(row_count)
-        })
-    }
-
-    pub fn has_fill_budget(&self, window_row_count: u64, table_row_count: u64) -> bool {
-        let new_row_count = self.appended_row_count + self.count_new_rows(table_row_count);
-        self.filled_row_count <= MAX_WINDOW_SCAN_COUNT * (window_row_count + new_row_count)
-    }
-
-    pub fn record_fill(&mut self, row_count: u64) {
-        (self.filled_row_count, self.failure_count) = (self.filled_row_count + row_count, 0);
-    }
-
-    /// Suspends filling, for twice as long after each consecutive failure.
+    /// Suspends the scans. The time doubles if the last suspension was recent.
     pub fn record_failure(&mut self, reason: String, now: Instant) {
-        let duration = FIRST_SUSPENSION * (1 << self.failure_count.min(MAX_SUSPENSION_DOUBLINGS));
-        (self.failure_count, self.suspension) =
-            (self.failure_count + 1, Some((reason, now + duration)));
+        self.suspend_scans(reason, 0, now);
     }
 
     /// Like a failure that would recur.
     pub fn record_rejection(&mut self, reason: String, now: Instant) {
-        self.failure_count = MAX_SUSPENSION_DOUBLINGS;
-        self.record_failure(reason, now);
+        self.suspend_scans(reason, MAX_SUSPENSION_DOUBLINGS, now);
+    }
+
+    /// Without a suspension, the templates that do not fit would evict each other at every request.
+    pub(crate) fn record_eviction(&mut self, now: Instant) {
+        self.windows.clear();
+        if now - self.last_request_at < HOT_DURATION {
+            let reason = "its partial results do not fit into --partial-cache-size";
+            self.suspend_scans(reason.to_owned(), EVICTION_DOUBLINGS, now);
+        }
+    }
+
+    fn suspend_scans(&mut self, reason: String, min_doublings: u32, now: Instant) {
+        let doublings = match &self.suspension {
+            // Concurrent scans fail together.
+            Some((_, end)) if now < *end => self.failure_count,
+            Some((_, end)) if now - *end < HOT_DURATION => self.failure_count + 1,
+            _ => 0,
+        };
+        self.failure_count = doublings.clamp(min_doublings, MAX_SUSPENSION_DOUBLINGS);
+        self.suspension = Some((reason, now + FIRST_SUSPENSION * (1 << self.failure_count)));
+    }
+}
+
+impl RecentWindow {
+    fn is_hot(&self, now: Instant) -> bool {
+        now - self.requested_at < self.hot_duration
     }
 }

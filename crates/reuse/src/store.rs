@@ -1,40 +1,65 @@
 //! All templates of a query service, within a memory limit.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use pagelayer_analysis::PartialQuery;
 use pagelayer_duckdb_format::Fingerprint;
+use pagelayer_engine_protocol::types::TableName;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::template::{Entry, Role, Template, TemplateKey};
+use crate::cache::CellCache;
+use crate::demand::Demand;
+use crate::eviction::evict_entries;
 
 const MAX_TEMPLATE_COUNT: usize = 32_768;
 /// A dashboard that is opened once a day, or after a weekend, finds its older partial results.
 const TEMPLATE_TIMEOUT: Duration = Duration::from_secs(4 * 24 * 3600);
-const TEMPLATE_OVERHEAD_BYTES: u64 = 1024;
+const TEMPLATE_OVERHEAD_BYTES: u64 = 2048;
 /// The templates' own text may take this fraction of the memory.
 const TEMPLATE_SHARE_DIVISOR: u64 = 4;
-/// A partial result that has been unused for this long has half of its value.
-const VALUE_HALVING_TIME: Duration = Duration::from_secs(1800);
-/// Every refresh reads the partial results without a parent. Evicting them only makes maintenance repeat them.
-const ROOT_WEIGHT: f32 = 1000.0;
-const EDGE_WEIGHT: f32 = 50.0;
 
-pub struct PartialStore {
-    capacity_bytes: u64,
-    templates: Mutex<FxHashMap<Arc<TemplateKey>, Arc<Template>>>,
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct TemplateKey {
+    /// For a partition, its partitioned table.
+    pub table: TableName,
+    pub query: Arc<PartialQuery>,
+    /// The digest of each dimension that `query` joins.
+    pub dimension_digests: Vec<Fingerprint>,
+    /// The statements that set the session's time zone and calendar.
+    pub settings: Arc<[String]>,
 }
 
-/// The scanned rows that one byte saves. Upper tiers therefore outlast their leaves.
-fn estimate_value(entry: &Entry, now: Instant) -> f32 {
-    let age_factor = 1.0 + (now - entry.used_at).div_duration_f32(VALUE_HALVING_TIME);
-    let weight = match entry.role {
-        Role::Root => ROOT_WEIGHT,
-        Role::Edge => EDGE_WEIGHT,
-        Role::Spare => 1.0,
-    };
-    weight * entry.row_count as f32 / entry.partial.size_bytes as f32 / age_factor
+/// A partial aggregation without its window.
+pub struct Template {
+    pub key: Arc<TemplateKey>,
+    /// Identifies the template among processes of one release.
+    pub digest: Fingerprint,
+    pub demand: Mutex<Demand>,
+    pub cells: Arc<CellCache>,
+}
+
+impl Template {
+    fn new(key: Arc<TemplateKey>, now: Instant) -> Self {
+        let cells = CellCache::new(key.query.get_merge_functions(), key.query.has_time_column());
+        Self {
+            digest: Fingerprint::compute(format!("{key:?}").as_bytes()),
+            key,
+            demand: Mutex::new(Demand::new(now)),
+            cells: Arc::new(cells),
+        }
+    }
+}
+
+pub struct PartialStore {
+    pub capacity_bytes: u64,
+    templates: Mutex<FxHashMap<Arc<TemplateKey>, Arc<Template>>>,
+    /// Of the templates' keys, when they were last limited.
+    key_bytes: AtomicU64,
+    /// Held during an eviction, so that two do not free the same excess.
+    eviction: Mutex<()>,
 }
 
 impl PartialStore {
@@ -42,6 +67,8 @@ impl PartialStore {
         Self {
             capacity_bytes,
             templates: Mutex::default(),
+            key_bytes: AtomicU64::new(0),
+            eviction: Mutex::default(),
         }
     }
 
@@ -70,45 +97,40 @@ impl PartialStore {
         self.templates.lock().values().cloned().collect()
     }
 
-    /// Evicts to nine tenths of the capacity if the store exceeds it. Returns the bytes in use.
-    pub fn enforce_capacity(&self, now: Instant) -> u64 {
-        let (templates, template_bytes) = self.limit_templates(now);
-        let measure = || {
-            let entry_bytes = templates
-                .iter()
-                .map(|template| template.entries.lock().size_bytes);
-            template_bytes + entry_bytes.sum::<u64>()
+    /// Evicts to nine tenths of the capacity if the store exceeds it, together with `other_bytes`.
+    /// Returns the bytes in use.
+    pub fn enforce_capacity(&self, other_bytes: u64, now: Instant) -> u64 {
+        let (_guard, templates) = (self.eviction.lock(), self.list_templates());
+        let measure = |includes_pinned| {
+            let get_bytes =
+                |template: &Arc<Template>| template.cells.get_size_bytes(includes_pinned);
+            other_bytes
+                + self.key_bytes.load(Ordering::Relaxed)
+                + templates.iter().map(get_bytes).sum::<u64>()
         };
-        let mut size_bytes = measure();
+        let size_bytes = measure(true);
         if size_bytes <= self.capacity_bytes {
             return size_bytes;
         }
-        let mut values = Vec::new();
-        for template in &templates {
-            let entries = template.entries.lock();
-            let describe = |entry: &Entry| (estimate_value(entry, now), entry.partial.size_bytes);
-            values.extend(entries.by_fingerprint.values().map(describe));
+        let get_rate = |template: &Template| template.demand.lock().get_rate(now);
+        let candidates = Vec::from_iter(
+            templates
+                .iter()
+                .map(|template| (&*template.cells, get_rate(template))),
+        );
+        let excess_bytes = measure(false).saturating_sub(self.capacity_bytes / 10 * 9);
+        for index in evict_entries(&candidates, excess_bytes, now) {
+            templates[index].demand.lock().record_eviction(now);
         }
-        values.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
-        let mut max_evicted_value = 0.0;
-        while size_bytes > self.capacity_bytes / 10 * 9
-            && let Some((value, entry_bytes)) = values.pop()
-        {
-            (max_evicted_value, size_bytes) = (value, size_bytes.saturating_sub(entry_bytes));
-        }
-        for template in &templates {
-            (template.entries.lock())
-                .evict_entries(|entry| estimate_value(entry, now) <= max_evicted_value);
-        }
-        measure()
+        measure(true)
     }
 
-    /// Returns the remaining templates, and the bytes of their keys.
-    fn limit_templates(&self, now: Instant) -> (Vec<Arc<Template>>, u64) {
+    /// Removes the templates that are idle or too many, and returns the others.
+    pub fn limit_templates(&self, now: Instant) -> Vec<Arc<Template>> {
         let mut templates = self.list_templates();
-        // Queries that never recur go first.
+        // Templates without partial results go first.
         templates.sort_by_cached_key(|template| {
-            let is_empty = template.entries.lock().size_bytes == 0;
+            let is_empty = !template.cells.has_partials();
             (is_empty, now - template.demand.lock().last_request_at)
         });
         let (mut template_count, mut size_bytes) = (0, 0);
@@ -123,6 +145,7 @@ impl PartialStore {
             }
             is_kept
         });
-        (templates, size_bytes)
+        self.key_bytes.store(size_bytes, Ordering::Relaxed);
+        templates
     }
 }

@@ -8,10 +8,9 @@ use pagelayer_analysis::{Result, TimeRange, Unsupported};
 use pagelayer_duckdb_format::Fingerprint;
 use serde::{Deserialize, Serialize};
 
-use crate::compact::concatenate_rows;
-use crate::fill::convert_error;
+use crate::cache::CellCache;
 use crate::partial::Partial;
-use crate::template::{Template, TemplateKey};
+use crate::rows::WideRows;
 use crate::tree::{Node, TableVersion};
 
 /// The oldest nodes of each tier, in which a window starts.
@@ -39,21 +38,14 @@ pub struct PartialHeader {
     cells: Vec<(i64, i64, usize)>,
 }
 
-impl TemplateKey {
-    /// Identifies the template among processes of one release.
-    pub(crate) fn compute_digest(&self) -> Fingerprint {
-        Fingerprint::compute(format!("{self:?}").as_bytes())
-    }
-}
-
-impl Template {
+impl CellCache {
     /// The rows of the row groups with a time in `times` that no partial result includes.
     pub fn count_missing_rows(&self, tables: &[TableVersion], times: TimeRange) -> u64 {
         let (entries, mut row_count) = (self.entries.lock(), 0);
         for table in tables {
             table.tree.visit_nodes(times, |_, node| {
                 let is_missing = !entries.has_node(node);
-                if is_missing && node.children.is_empty() {
+                if is_missing && node.is_leaf() {
                     row_count += node.row_count;
                 }
                 is_missing
@@ -66,18 +58,17 @@ impl Template {
     pub fn list_missing_nodes(&self, tables: &[TableVersion], times: TimeRange) -> MissingNodes {
         let (entries, mut nodes) = (self.entries.lock(), MissingNodes::default());
         for TableVersion { tree, .. } in tables {
-            let (mut level, mut urgent_count) = (tree.roots.clone(), usize::MAX);
+            let (mut level, mut urgent_count) = (Vec::from_iter(&tree.roots), usize::MAX);
             while !level.is_empty() {
-                let missing_nodes =
-                    Vec::from_iter((level.iter().map(|&index| &tree.nodes[index])).filter(
-                        |node| !node.times.intersect(times).is_empty() && !entries.has_node(node),
-                    ));
+                let missing_nodes = Vec::from_iter((level.into_iter()).filter(|node| {
+                    !node.times.intersect(times).is_empty() && !entries.has_node(node)
+                }));
                 let mut fingerprints = missing_nodes.iter().map(|node| node.fingerprint.0);
                 nodes
                     .urgent
                     .extend(fingerprints.by_ref().take(urgent_count));
                 nodes.others.extend(fingerprints);
-                level = Vec::from_iter(missing_nodes.iter().flat_map(|node| node.children.clone()));
+                level = Vec::from_iter(missing_nodes.iter().flat_map(|node| node.get_children()));
                 urgent_count = EDGE_NODE_COUNT;
             }
         }
@@ -95,7 +86,7 @@ impl Template {
     ) -> Result<Option<(Vec<PartialHeader>, RecordBatch)>> {
         let known = self.entries.lock();
         let mut entries = Vec::from_iter(fingerprints.iter().filter_map(|&bytes| {
-            let entry = known.by_fingerprint.get(&Fingerprint(bytes))?;
+            let entry = known.nodes.get(&Fingerprint(bytes))?;
             Some((entry.row_count, Fingerprint(bytes), entry.partial.clone()))
         }));
         drop(known);
@@ -116,7 +107,8 @@ impl Template {
                 fingerprint: fingerprint.0,
                 stored_row_count: *row_count,
                 bucket_shift: partial.bucket_shift,
-                gap: (partial.gap.min, partial.gap.max),
+                gap: (partial.times.max.checked_add(1))
+                    .map_or((i64::MAX, i64::MIN), |time| (time, i64::MAX)),
                 cells: Vec::from_iter(
                     partial
                         .cells
@@ -124,14 +116,16 @@ impl Template {
                         .map(|cell| (cell.times.min, cell.times.max, cell.rows.len())),
                 ),
             });
-        let rows = concatenate_rows(
+        let Some((.., first)) = entries.first() else {
+            return Ok(None);
+        };
+        let slices = Vec::from_iter(
             entries
                 .iter()
                 .map(|(.., partial)| partial.rows.select_all()),
         );
-        Ok(rows
-            .map_err(convert_error)?
-            .map(|rows| (headers.collect(), rows)))
+        let rows = WideRows::gather(&first.rows.schema, &slices)?.into_batch()?;
+        Ok(Some((headers.collect(), rows)))
     }
 
     /// Adds the output of [`Self::export_partials`] for a template with an equal digest.
@@ -152,29 +146,29 @@ impl Template {
                 rows.num_rows()
             )));
         }
-        let (rows, mut row_indexes) = (self.share_schema(rows)?, 0..);
+        let (rows, mut row_indexes) = (self.select_columns(&rows, 0)?, 0..);
         for header in headers {
             let times = (header.cells.iter()).flat_map(|&(min, max, row_count)| {
                 std::iter::repeat_n(TimeRange::new(min, max), row_count)
             });
-            let mut partial = Partial::new(
+            let mut partial = Partial::from_buckets(
                 &rows,
                 times.zip(&mut row_indexes).collect(),
                 header.bucket_shift,
             )?;
-            partial.gap = TimeRange::new(header.gap.0, header.gap.1);
-            let node = Node {
-                fingerprint: Fingerprint(header.fingerprint),
-                row_count: header.stored_row_count,
-                times: TimeRange::ALL,
-                children: 0..0,
-            };
+            if header.gap.0 <= header.gap.1 {
+                partial.times.max = header.gap.0.saturating_sub(1);
+            }
+            let node = Node::create_leaf(
+                Fingerprint(header.fingerprint),
+                header.stored_row_count,
+                TimeRange::ALL,
+            );
             let mut entries = self.entries.lock();
             if !entries.has_node(&node) {
-                entries.insert_partial(&node, partial, now);
+                entries.insert_node(&node, partial, now);
             }
         }
-        self.demand.lock().mark_recurring();
         Ok(())
     }
 }

@@ -38,6 +38,7 @@ pub enum Requester {
     /// Work that a publication waits for.
     WarmUp,
     /// Work that no request waits for.
+    #[allow(dead_code)]
     Background,
 }
 
@@ -95,7 +96,6 @@ pub struct Admission {
     warm_up_slots: Arc<Semaphore>,
     background_slots: Arc<Semaphore>,
     pub background_slot_count: usize,
-    slot_count: usize,
 }
 
 impl Admission {
@@ -105,7 +105,6 @@ impl Admission {
         let background_slot_count = core_count.div_ceil(CORES_PER_BACKGROUND_SLOT);
         Arc::new(Self {
             background_slot_count,
-            slot_count,
             scheduler: Scheduler::new(slot_count, core_count, options.max_queue_delay).into(),
             query_queued: Notify::new(),
             warm_up_slots: Semaphore::new(core_count * WARM_UP_SLOTS_PER_CORE).into(),
@@ -137,12 +136,6 @@ impl Admission {
 
     pub fn is_overloaded(&self) -> bool {
         self.scheduler.lock().is_overloaded(Instant::now())
-    }
-
-    /// Whether the queries need over half of the slots, which is more than one dashboard does.
-    pub fn is_busy(&self) -> bool {
-        let scheduler = self.scheduler.lock();
-        scheduler.count_running() + scheduler.count_waiting() > self.slot_count / 2
     }
 
     /// Starts waiting queries in extra slots while the running ones are blocked, for example on cold

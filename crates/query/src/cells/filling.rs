@@ -1,120 +1,182 @@
-//! Runs the statements that compute partial results.
+//! Scans the claimed row groups of many templates together, and stores the results.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pagelayer_analysis::{Result, TimeRange, TimeSet};
-use pagelayer_reuse::{Cover, FillStep, TableVersion, Template};
-use tokio::sync::Notify;
+use arrow::array::RecordBatch;
+use futures::future::join_all;
+use pagelayer_analysis::{PartialQuery, Result, Unsupported};
+use pagelayer_core::Environment;
+use pagelayer_reuse::{
+    Claim, FillOutput, FillTask, PartialStore, TableVersion, Template, WallTime, plan_tasks,
+};
 
-use crate::execute::Execution;
-use crate::statements::{get_current_instant, query_batch};
+use super::tables::TreeCache;
+use crate::execute::Executor;
+use crate::options::Options;
+use crate::scans::{Grain, ScanError, ScanOutput, ScanPriority, ScanTask, Scanner};
+use crate::snapshot::Snapshot;
+use crate::statements::{convert_error, get_current_instant};
 
-/// With more missing rows, a template is incomplete, and so the background fills it at once.
-const MAX_INLINE_ROW_COUNT: u64 = 2_000_000;
-const MAX_INLINE_STEP_COUNT: usize = 4;
+/// The trees may take this fraction of `--partial-cache-size`.
+const TREE_SHARE_DIVISOR: u64 = 4;
+/// Edge rows are kept for the bounds of this many further seconds. Later ones are scanned again.
+const EDGE_LOOKAHEAD_SECONDS: u64 = 120;
 
-pub fn list_covers(template: &Template, tables: &[TableVersion], window: &TimeSet) -> Vec<Cover> {
-    let now = get_current_instant();
-    Vec::from_iter(
-        tables
-            .iter()
-            .map(|table| template.cover_window(table, window, now)),
-    )
+/// A template with its tables in one snapshot.
+pub struct Target {
+    pub snapshot: Arc<Snapshot>,
+    pub template: Arc<Template>,
+    pub tables: Vec<TableVersion>,
 }
 
-/// Which missing rows a query fills itself (journal/partial-results.md).
-#[derive(Clone, Copy)]
-pub struct FillPolicy {
-    /// For a warm-up. A client scans them instead, which takes a third of the time.
-    pub fills_few_rows: bool,
-    /// For a busy host. Each request would otherwise scan them again, and those scans would leave
-    /// the background almost no CPU.
-    pub fills_many_rows: bool,
+pub struct Filler {
+    pub store: PartialStore,
+    pub trees: TreeCache,
+    scanner: Scanner,
+    environment: Environment,
 }
 
-/// Returns a cover for each table. What `policy` does not fill is left to the background.
-pub async fn fill_and_cover(
-    execution: &mut Execution,
-    template: &Arc<Template>,
-    tables: &[TableVersion],
-    window: &TimeSet,
-    policy: FillPolicy,
-    fill_request: &Notify,
-) -> Vec<Cover> {
-    let (times, mut step_count, mut row_budget) = (window.get_hull(), 0, None);
-    loop {
-        let covers = list_covers(template, tables, window);
-        let missing_row_count: u64 = covers.iter().map(|cover| cover.missing_row_count).sum();
-        // Eviction can undo the steps.
-        let row_budget = row_budget.get_or_insert(missing_row_count);
-        let is_small =
-            missing_row_count <= MAX_INLINE_ROW_COUNT && step_count < MAX_INLINE_STEP_COUNT;
-        let step = if *row_budget == 0 || missing_row_count == 0 {
-            None
-        } else if is_small {
-            step_count += 1;
-            let mut tables = tables.iter().rev().filter(|_| policy.fills_few_rows);
-            tables.find_map(|table| template.plan_scan(table, times))
-        } else {
-            template.demand.lock().mark_incomplete();
-            fill_request.notify_one();
-            let should_fill = policy.fills_many_rows && missing_row_count > MAX_INLINE_ROW_COUNT;
-            should_fill
-                .then(|| plan_step(template, tables, times, 0).ok().flatten())
-                .flatten()
-        };
-        let Some(step) = step else { return covers };
-        *row_budget = row_budget.saturating_sub(step.scanned_row_count.max(1));
-        if run_fill_step(execution, template, step).await.is_err() {
-            return covers;
-        }
+fn create_scan_output(target: &Target, output: &FillOutput) -> ScanOutput {
+    let shift = output.bucket_shift;
+    ScanOutput {
+        query: target.template.key.query.clone(),
+        grain: (output.edge_times).map_or(Grain::Buckets { shift }, |times| Grain::Rows { times }),
+        max_row_count: output.get_max_row_count(),
     }
 }
 
-/// Merges come first, because eviction can remove the leaves once their parent exists.
-/// Fewer than `min_row_count` missing rows are not scanned.
-pub fn plan_step(
-    template: &Arc<Template>,
-    tables: &[TableVersion],
-    times: TimeRange,
-    min_row_count: u64,
-) -> Result<Option<FillStep>> {
-    let needs_scan = template.count_missing_rows(tables, times) >= min_row_count;
-    for table in tables {
-        if let Some(step) = template
-            .plan_merge(table, times)?
-            .or_else(|| needs_scan.then(|| template.plan_scan(table, times))?)
-        {
-            return Ok(Some(step));
-        }
-    }
-    Ok(None)
-}
-
-/// A failure suspends the filling of `template`, since a row outside the window can cause it.
-pub async fn run_fill_step(
-    execution: &mut Execution,
+/// Suspends the template unless the error is no fault of it.
+fn store_result(
     template: &Template,
-    mut step: FillStep,
+    row_groups: &[usize],
+    output: &FillOutput,
+    result: std::result::Result<RecordBatch, ScanError>,
 ) -> Result<()> {
-    let (sql, row_count) = (std::mem::take(&mut step.sql), step.scanned_row_count);
-    let output = query_batch(execution, sql, step.input.take(), step.max_output_row_count).await;
     let now = get_current_instant();
-    let output = output.inspect_err(|error| {
-        tracing::debug!(%error, "cannot compute a partial result");
-        // The error can quote a row that another reader of this template never selects.
-        template
-            .demand
-            .lock()
-            .record_failure("computing a partial result failed".to_owned(), now);
-    })?;
-    (step.store_output(&output, now)).inspect_err(|error| {
-        template
-            .demand
-            .lock()
-            .record_rejection(error.to_string(), now)
-    })?;
-    template.demand.lock().record_fill(row_count);
-    metrics::counter!("pagelayer_query_filled_rows_total").increment(row_count);
-    Ok(())
+    let record_failure =
+        |reason: &Unsupported| template.demand.lock().record_failure(reason.0.clone(), now);
+    match result {
+        Ok(batch) => {
+            let counter_name = match output.edge_times {
+                Some(_) => "pagelayer_query_edge_scanned_rows_total",
+                None => "pagelayer_query_filled_rows_total",
+            };
+            metrics::counter!(counter_name).increment(output.count_stored_rows());
+            let unit = template.key.query.get_time_values_per_second();
+            let lookahead = unit.map_or(u64::MAX, |unit| unit as u64 * EDGE_LOOKAHEAD_SECONDS);
+            (output.store_batch(row_groups, &batch, lookahead, now)).inspect_err(record_failure)
+        }
+        // Another window of the template can have smaller edges.
+        Err(ScanError::TooManyRows) if output.edge_times.is_some() => {
+            output.widen_buckets().inspect_err(record_failure)
+        }
+        Err(ScanError::TooManyRows) => (output.widen_buckets()).inspect_err(|reason| {
+            template
+                .demand
+                .lock()
+                .record_rejection(reason.0.clone(), now)
+        }),
+        Err(error @ (ScanError::Deferred | ScanError::Unavailable(_))) => Err(convert_error(error)),
+        Err(error) => Err(convert_error(error)).inspect_err(record_failure),
+    }
+}
+
+impl Filler {
+    pub fn new(executor: Arc<Executor>, options: &Options, environment: Environment) -> Self {
+        let capacity_bytes = options.get_partial_cache_bytes();
+        Self {
+            store: PartialStore::new(capacity_bytes),
+            trees: TreeCache::new(capacity_bytes / TREE_SHARE_DIVISOR),
+            scanner: Scanner::new(executor, options.get_thread_count()),
+            environment,
+        }
+    }
+
+    pub fn get_wall_time(&self, query: &PartialQuery) -> WallTime {
+        WallTime {
+            microseconds: self.environment.wall_time().0,
+            values_per_second: query.get_time_values_per_second(),
+        }
+    }
+
+    /// Blocks while it evicts.
+    pub fn enforce_capacity(&self) {
+        let size_bytes =
+            (self.store).enforce_capacity(self.trees.get_size_bytes(), get_current_instant());
+        metrics::gauge!("pagelayer_query_partial_cache_bytes").set(size_bytes as f64);
+    }
+
+    /// `claims` has a list for each of `targets`, which have the same snapshot and settings. Returns
+    /// a result for each. Dropping the future cancels the scans, and ends the claims.
+    pub async fn scan_claims(
+        self: &Arc<Self>,
+        targets: &[Arc<Target>],
+        claims: Vec<Vec<Claim>>,
+        priority: ScanPriority,
+    ) -> Vec<Result<()>> {
+        let mut claims_by_table = BTreeMap::<_, Vec<_>>::new();
+        for ((owner, target), claims) in targets.iter().enumerate().zip(claims) {
+            for claim in claims {
+                let table = &target.tables[claim.gap.table_index].table;
+                claims_by_table
+                    .entry(table)
+                    .or_default()
+                    .push((owner, claim));
+            }
+        }
+        let (mut scans, mut tasks) = (Vec::new(), Vec::new());
+        for (table, claims) in claims_by_table {
+            for task in plan_tasks(claims) {
+                let create_output =
+                    |output: &FillOutput| create_scan_output(&targets[output.owner], output);
+                scans.push(ScanTask {
+                    snapshot: targets[0].snapshot.clone(),
+                    table: table.clone(),
+                    row_groups: task.row_groups.clone(),
+                    settings: targets[0].template.key.settings.clone(),
+                    outputs: task.outputs.iter().map(create_output).collect(),
+                    priority,
+                });
+                tasks.push(task);
+            }
+        }
+        let outputs = self.scanner.run_scans(scans).await;
+        let store_task = |(task, outputs): (FillTask, Vec<_>)| {
+            let (filler, targets) = (self.clone(), targets.to_vec());
+            let owners = Vec::from_iter(task.outputs.iter().map(|output| output.owner));
+            let store = tokio::task::spawn_blocking(move || {
+                let results = task
+                    .outputs
+                    .into_iter()
+                    .zip(outputs)
+                    .map(|(output, result)| {
+                        store_result(
+                            &targets[output.owner].template,
+                            &task.row_groups,
+                            &output,
+                            result,
+                        )
+                    });
+                let results = Vec::from_iter(results);
+                filler.enforce_capacity();
+                results
+            });
+            async move {
+                let results = (store.await)
+                    .unwrap_or_else(|error| vec![Err(convert_error(error)); owners.len()]);
+                owners.into_iter().zip(results)
+            }
+        };
+        let mut results = vec![Ok(()); targets.len()];
+        let stores = join_all(tasks.into_iter().zip(outputs).map(store_task)).await;
+        for (owner, result) in stores
+            .into_iter()
+            .flatten()
+            .filter(|(_, result)| result.is_err())
+        {
+            results[owner] = result;
+        }
+        results
+    }
 }

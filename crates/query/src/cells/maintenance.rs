@@ -1,251 +1,281 @@
-//! Fills the partial results of recurring queries in the background, and keeps them near the
-//! latest snapshot, so that a rarely opened dashboard also has few new rows to scan.
+//! Prepares the recurring templates for their next requests: the cells of changed row groups, the
+//! edges of each window, and its interior.
+//!
+//! A publication waits for the recently requested windows. The background does the rest, continues
+//! the fills that no request waits for, and follows the moving windows between two seals.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
-use pagelayer_analysis::{Result, TimeRange, Unsupported, get_partitioned_name};
-use pagelayer_duckdb_format::Catalog;
+use futures::future::join_all;
+use pagelayer_analysis::Result;
 use pagelayer_engine_protocol::types::TableName;
-use pagelayer_reuse::{TableVersion, Template};
-use parking_lot::Mutex;
+use pagelayer_reuse::{Demand, Template};
 use rustc_hash::FxHashMap;
-use tokio::time::{Instant, timeout};
+use tokio::task::JoinSet;
 
-use super::Cells;
-use super::filling::{plan_step, run_fill_step};
-use super::tables::list_dimension_digests;
+use super::filling::Filler;
+use super::job::{Job, RENEWAL_INTERVAL, StoredTables, list_stored_tables};
+use crate::engines::Settings;
 use crate::execute::Executor;
+use crate::scans::ScanPriority;
 use crate::snapshot::Snapshot;
 use crate::statements::{convert_error, get_current_instant};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A statement costs as much as scanning a row group, so new rows are filled in batches.
-const BATCH_ROW_COUNT: u64 = 500_000;
-/// Just over one row group. The next seal rewrites a table's last one, so its partial result is lost.
-const MIN_SCAN_ROW_COUNT: u64 = 125_000;
-/// Updates and deletes do not change a table's row count, so they are found after this long.
-const MAX_AGE: Duration = Duration::from_secs(120);
-/// Then the templates are listed again, so that a long fill delays no other.
-const ROUND_DURATION: Duration = Duration::from_secs(2);
-const MAX_LAYOUT_DURATION: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const UNUSED_EDGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The edges that are loaded ahead may take this fraction of `--partial-cache-size`.
+const EDGE_SHARE_DIVISOR: u64 = 3;
+/// A template without a recent request gets its new cells this often.
+const COLD_INTERVAL: Duration = Duration::from_secs(120);
+/// Cells, then their edges, then edges within those. The background continues after that.
+const MAX_ROUND_COUNT: usize = 4;
+/// The tables whose templates the background fills at a time.
+const MAX_FILL_COUNT: usize = 4;
 
-/// The stored tables of each table, by schema and name, and the sum of their rows.
-type StoredTables = FxHashMap<(String, String), (Vec<String>, u64)>;
-
-fn list_stored_tables(catalog: &Catalog) -> StoredTables {
-    let mut tables = StoredTables::default();
-    for table in catalog
-        .tables
-        .iter()
-        .filter(|table| table.schema_path.len() == 1)
-    {
-        let owner = get_partitioned_name(&TableName::new("", &table.schema_path[0], &table.name));
-        let (names, row_count) = tables.entry((owner.schema, owner.name)).or_default();
-        names.push(table.name.clone());
-        *row_count += table.row_count;
-    }
-    tables
+/// Templates that share their scans.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct GroupKey {
+    table: TableName,
+    settings: Settings,
+    /// A long fill delays no other template.
+    is_incomplete: bool,
 }
 
-struct Task<'a> {
-    template: Arc<Template>,
-    table_names: &'a [String],
-    table_row_count: u64,
+struct Group {
+    key: GroupKey,
+    /// Each with whether its edges are within the budget.
+    templates: Vec<(Arc<Template>, bool)>,
 }
 
-/// Never returns.
-pub async fn maintain_partial_results(cells: &Arc<Cells>, executor: &Executor) {
-    loop {
-        let evicted_cells = cells.clone();
-        let evict = move || evicted_cells.store.enforce_capacity(get_current_instant());
-        if let Ok(size_bytes) = tokio::task::spawn_blocking(evict).await {
-            metrics::gauge!("pagelayer_query_partial_cache_bytes").set(size_bytes as f64);
+pub struct Maintainer {
+    filler: Arc<Filler>,
+    executor: Arc<Executor>,
+    /// Of the last snapshot that was prepared for its publication.
+    snapshot_id: AtomicU64,
+}
+
+fn is_due(demand: &Demand, latest_id: u64, now: Instant) -> bool {
+    let Some(last) = demand.preparation.filter(|_| !demand.is_incomplete) else {
+        return true;
+    };
+    let (age, is_outdated) = (now - last.prepared_at, last.snapshot_id < latest_id);
+    match demand.is_hot(now) {
+        true => {
+            is_outdated
+                || age > RENEWAL_INTERVAL
+                || (last.snapshot_id == latest_id && !last.is_finished)
         }
-        let deadline = Instant::now() + ROUND_DURATION;
-        if let Err(error) = run_round(cells, executor, deadline).await {
-            tracing::debug!(%error, "cannot maintain partial results");
-        }
-        if Instant::now() < deadline {
-            let _ = timeout(POLL_INTERVAL, cells.fill_request.notified()).await;
-        }
+        false => is_outdated && age > COLD_INTERVAL,
     }
 }
 
-fn list_active_templates(cells: &Cells) -> Vec<Arc<Template>> {
-    let (mut templates, now) = (cells.store.list_templates(), get_current_instant());
-    templates.retain(|template| template.demand.lock().check_active(now).is_ok());
-    templates
-}
-
-/// Omits the templates whose table does not exist.
-fn list_tasks(templates: Vec<Arc<Template>>, tables: &StoredTables) -> Vec<Task<'_>> {
-    Vec::from_iter(templates.into_iter().filter_map(|template| {
-        let table = &template.key.table;
-        let (table_names, row_count) = tables.get(&(table.schema.clone(), table.name.clone()))?;
-        Some(Task {
-            template,
-            table_names,
-            table_row_count: *row_count,
-        })
-    }))
-}
-
-/// Reads the fingerprints that the templates need in a new snapshot, those of the latest requests
-/// first. A request would otherwise read them, and the index of each snapshot that it has skipped.
-pub async fn prepare_layouts(cells: Arc<Cells>, snapshot: Arc<Snapshot>) {
-    let mut templates = list_active_templates(&cells);
-    templates.sort_by_cached_key(|template| Reverse(template.demand.lock().last_request_at));
-    let read_layouts = async {
-        let tables = list_stored_tables(&*snapshot.get_catalog().await.ok()?);
-        for task in list_tasks(templates, &tables) {
-            drop(list_versions(&cells, &snapshot, &task).await);
-            tokio::task::yield_now().await;
+impl Maintainer {
+    pub fn new(filler: Arc<Filler>, executor: Arc<Executor>) -> Self {
+        Self {
+            filler,
+            executor,
+            snapshot_id: AtomicU64::new(0),
         }
-        Some(())
-    };
-    let _ = timeout(MAX_LAYOUT_DURATION, read_layouts).await;
-}
-
-async fn run_round(cells: &Cells, executor: &Executor, deadline: Instant) -> Result<()> {
-    let (templates, now) = (list_active_templates(cells), get_current_instant());
-    metrics::gauge!("pagelayer_query_maintained_templates").set(templates.len() as f64);
-    let pending_gauge = metrics::gauge!("pagelayer_query_fill_pending_templates");
-    let latest_id = executor.snapshots.follower.get_known_latest();
-    let Some(snapshot_id) = latest_id.filter(|_| !templates.is_empty()) else {
-        pending_gauge.set(0);
-        return Ok(());
-    };
-    let snapshot = &executor
-        .snapshots
-        .open_snapshot(snapshot_id)
-        .await
-        .map_err(convert_error)?;
-    let tables = list_stored_tables(&*snapshot.get_catalog().await.map_err(convert_error)?);
-    let batch_row_count = BATCH_ROW_COUNT.min(cells.min_row_count);
-    let mut tasks = list_tasks(templates, &tables);
-    tasks.retain(|task| {
-        (task.template.demand.lock()).is_due(task.table_row_count, batch_row_count, MAX_AGE, now)
-    });
-    pending_gauge.set(
-        tasks
-            .iter()
-            .filter(|task| task.template.demand.lock().is_incomplete())
-            .count() as f64,
-    );
-    let mut tasks_by_table = BTreeMap::<_, Vec<_>>::new();
-    for task in tasks {
-        let is_incomplete = task.template.demand.lock().is_incomplete();
-        tasks_by_table
-            .entry((is_incomplete, task.template.key.table.clone()))
-            .or_default()
-            .push(task);
     }
-    let mut groups = Vec::from_iter(tasks_by_table.into_values());
-    let get_priority = |task: &Task| {
-        task.template
-            .demand
-            .lock()
-            .get_priority(task.table_row_count)
-    };
-    // Among equals, small tables come first, which completes the most dashboards soonest.
-    groups.sort_by_cached_key(|tasks| {
-        (
-            Reverse(tasks.iter().map(get_priority).max()),
-            tasks[0].table_row_count,
-        )
-    });
-    // The templates of a table advance together, so each page is read once for all of them.
-    let queues = Mutex::new(Vec::from_iter(groups.into_iter().map(VecDeque::from)));
-    let take_task = || {
-        (queues.lock().iter_mut().enumerate())
-            .find_map(|(index, queue)| Some((index, queue.pop_front()?)))
-    };
-    let run_tasks = |_| async {
-        while Instant::now() < deadline
-            && let Some((index, task)) = take_task()
+
+    pub async fn prepare_snapshot(self: Arc<Self>, snapshot: Arc<Snapshot>) {
+        let started_at = get_current_instant();
+        self.snapshot_id.store(snapshot.id.0, Ordering::Relaxed);
+        let is_selected = |demand: &Demand| demand.is_hot(started_at) && !demand.is_incomplete;
+        let groups = self.list_groups(self.filler.store.list_templates(), is_selected);
+        if !groups.is_empty()
+            && let Ok(catalog) = snapshot.get_catalog().await
         {
-            match advance_template(cells, executor, snapshot, &task).await {
-                Ok(Progress::Advanced) => queues.lock()[index].push_back(task),
-                Ok(Progress::Complete) => {}
-                Err(Unsupported(reason)) => {
-                    let (mut demand, now) = (task.template.demand.lock(), get_current_instant());
-                    if demand.check_active(now).is_ok() {
-                        demand.record_failure(reason, now);
-                    }
+            let tables = Arc::new(list_stored_tables(&catalog));
+            let prepare = |group| {
+                tokio::spawn(self.clone().prepare_group(
+                    snapshot.clone(),
+                    tables.clone(),
+                    group,
+                    ScanPriority::Publication,
+                ))
+            };
+            join_all(groups.into_iter().map(prepare)).await;
+            metrics::histogram!("pagelayer_query_cell_preparation_seconds")
+                .record(get_current_instant() - started_at);
+        }
+    }
+
+    /// Never returns.
+    pub async fn run_background_rounds(self: &Arc<Self>) {
+        let (mut tasks, mut running) = (JoinSet::new(), FxHashMap::<_, GroupKey>::default());
+        loop {
+            let mut has_fill_ended = false;
+            let wait = async {
+                while !has_fill_ended && let Some(result) = tasks.join_next_with_id().await {
+                    let (id, has_progress) = result.unwrap_or_else(|error| (error.id(), false));
+                    has_fill_ended = running
+                        .remove(&id)
+                        .is_some_and(|key| key.is_incomplete && has_progress);
+                }
+                if !has_fill_ended {
+                    std::future::pending::<()>().await;
+                }
+            };
+            let _ = tokio::time::timeout(POLL_INTERVAL, wait).await;
+            if let Err(error) = self.start_due_groups(&mut tasks, &mut running).await {
+                tracing::debug!(%error, "cannot maintain partial results");
+            }
+        }
+    }
+
+    async fn start_due_groups(
+        self: &Arc<Self>,
+        tasks: &mut JoinSet<bool>,
+        running: &mut FxHashMap<tokio::task::Id, GroupKey>,
+    ) -> Result<()> {
+        let (maintainer, latest_id) = (
+            self.clone(),
+            self.executor.snapshots.follower.get_known_latest(),
+        );
+        let list_groups = move || maintainer.list_due_groups(latest_id.map_or(0, |id| id.0));
+        let mut groups = (tokio::task::spawn_blocking(list_groups).await).map_err(convert_error)?;
+        groups.retain(|group| !running.values().any(|key| *key == group.key));
+        let Some(latest_id) = latest_id.filter(|_| !groups.is_empty()) else {
+            return Ok(());
+        };
+        let snapshot =
+            (self.executor.snapshots.open_snapshot(latest_id).await).map_err(convert_error)?;
+        let tables = Arc::new(list_stored_tables(
+            &*snapshot.get_catalog().await.map_err(convert_error)?,
+        ));
+        for group in groups {
+            let fill_count = running.values().filter(|key| key.is_incomplete).count();
+            if !group.key.is_incomplete || fill_count < MAX_FILL_COUNT {
+                let key = group.key.clone();
+                let task = self.clone().prepare_group(
+                    snapshot.clone(),
+                    tables.clone(),
+                    group,
+                    ScanPriority::Background,
+                );
+                running.insert(tasks.spawn(task).id(), key);
+            }
+        }
+        Ok(())
+    }
+
+    /// Also frees what is no longer needed.
+    fn list_due_groups(&self, latest_id: u64) -> Vec<Group> {
+        let now = get_current_instant();
+        let templates = self.filler.store.limit_templates(now);
+        let (mut maintained_count, mut pending_count) = (0, 0);
+        for template in &templates {
+            template.cells.remove_unused_edges(UNUSED_EDGE_TIMEOUT, now);
+            let demand = template.demand.lock();
+            maintained_count += u32::from(demand.is_maintained(now));
+            pending_count += u32::from(demand.is_maintained(now) && demand.is_incomplete);
+        }
+        metrics::gauge!("pagelayer_query_maintained_templates").set(maintained_count);
+        metrics::gauge!("pagelayer_query_fill_pending_templates").set(pending_count);
+        self.filler.enforce_capacity();
+        self.list_groups(templates, |demand| is_due(demand, latest_id, now))
+    }
+
+    /// The group with the most requested template comes first.
+    fn list_groups(
+        &self,
+        mut templates: Vec<Arc<Template>>,
+        is_selected: impl Fn(&Demand) -> bool,
+    ) -> Vec<Group> {
+        let now = get_current_instant();
+        templates.retain(|template| template.demand.lock().is_maintained(now));
+        // The bits of a positive float are ordered like its value.
+        templates.sort_by_cached_key(|template| !template.demand.lock().get_rate(now).to_bits());
+        let (mut groups, mut indexes, mut edge_bytes) = (Vec::<Group>::new(), BTreeMap::new(), 0);
+        for template in templates {
+            let demand = template.demand.lock();
+            edge_bytes += if demand.is_hot(now) {
+                demand.edge_bytes
+            } else {
+                0
+            };
+            if !is_selected(&demand) {
+                continue;
+            }
+            let key = GroupKey {
+                table: template.key.table.clone(),
+                settings: template.key.settings.clone(),
+                is_incomplete: demand.is_incomplete,
+            };
+            drop(demand);
+            let index = *indexes.entry(key.clone()).or_insert_with(|| {
+                let templates = Vec::new();
+                groups.push(Group { key, templates });
+                groups.len() - 1
+            });
+            let keeps_edges = edge_bytes <= self.filler.store.capacity_bytes / EDGE_SHARE_DIVISOR;
+            groups[index].templates.push((template, keeps_edges));
+        }
+        groups
+    }
+
+    /// Returns whether a scan has succeeded.
+    async fn prepare_group(
+        self: Arc<Self>,
+        snapshot: Arc<Snapshot>,
+        tables: Arc<StoredTables>,
+        group: Group,
+        priority: ScanPriority,
+    ) -> bool {
+        let (mut jobs, mut has_progress) = (Vec::new(), false);
+        for (template, keeps_edges) in group.templates {
+            match Job::new(
+                &self.filler,
+                &snapshot,
+                &tables,
+                template.clone(),
+                keeps_edges,
+                priority,
+            )
+            .await
+            {
+                Ok(job) => jobs.push(job),
+                Err(error) => {
+                    tracing::debug!(%error, "cannot maintain a template");
+                    template
+                        .demand
+                        .lock()
+                        .skip_snapshot(snapshot.id.0, get_current_instant());
                 }
             }
-            tokio::task::yield_now().await;
         }
-    };
-    futures::future::join_all((0..executor.admission.background_slot_count).map(&run_tasks)).await;
-    Ok(())
-}
-
-/// Also returns the times that the template's requests have selected.
-async fn list_versions(
-    cells: &Cells,
-    snapshot: &Snapshot,
-    task: &Task<'_>,
-) -> Result<(Vec<TableVersion>, TimeRange)> {
-    let (template, key) = (&task.template, &task.template.key);
-    let names = Vec::from_iter(
-        task.table_names
-            .iter()
-            .map(|name| TableName::new(&key.table.catalog, &key.table.schema, name)),
-    );
-    let times = template.demand.lock().get_times();
-    let tables = cells
-        .trees
-        .list_versions(snapshot, &names, &key.query, times)
-        .await?;
-    Ok((tables, times))
-}
-
-enum Progress {
-    Advanced,
-    Complete,
-}
-
-/// Runs at most one statement.
-async fn advance_template(
-    cells: &Cells,
-    executor: &Executor,
-    snapshot: &Arc<Snapshot>,
-    task: &Task<'_>,
-) -> Result<Progress> {
-    let (template, key) = (&task.template, &task.template.key);
-    if list_dimension_digests(snapshot, &key.query).await? != key.dimension_digests {
-        return Err(Unsupported(
-            "a dimension of its partial results has changed".to_owned(),
-        ));
+        let targets = Vec::from_iter(jobs.iter().map(|job| job.target.clone()));
+        for round in 0.. {
+            let is_current = priority == ScanPriority::Background
+                || self.snapshot_id.load(Ordering::Relaxed) == snapshot.id.0;
+            let may_claim = is_current && round < MAX_ROUND_COUNT;
+            let claim_or_finish = move || {
+                let claims = Vec::from_iter(
+                    jobs.iter_mut()
+                        .map(|job| job.claim_gaps(priority, may_claim)),
+                );
+                if claims.iter().all(Vec::is_empty) {
+                    jobs.into_iter().for_each(|job| job.finish_work(priority));
+                    return None;
+                }
+                Some((jobs, claims))
+            };
+            let Ok(Some((remaining_jobs, claims))) =
+                tokio::task::spawn_blocking(claim_or_finish).await
+            else {
+                break;
+            };
+            jobs = remaining_jobs;
+            let results = self.filler.scan_claims(&targets, claims, priority).await;
+            has_progress |= results.iter().all(Result::is_ok);
+            for (job, result) in jobs.iter_mut().zip(results) {
+                job.has_failed |= result.is_err();
+            }
+        }
+        has_progress
     }
-    let (tables, times) = list_versions(cells, snapshot, task).await?;
-    let window_row_count = tables
-        .iter()
-        .map(|table| table.tree.count_rows(times))
-        .sum();
-    let (now, mut step) = (get_current_instant(), None);
-    if (template.demand.lock()).has_fill_budget(window_row_count, task.table_row_count) {
-        let limit_rows = |row_count: u64| row_count.min(cells.min_row_count);
-        step = plan_step(template, &tables, times, limit_rows(MIN_SCAN_ROW_COUNT))?
-            .or_else(|| template.plan_edge_scan(&tables, limit_rows(BATCH_ROW_COUNT), now));
-    }
-    if let Some(step) = step {
-        let name = format!("{:?}", template.digest);
-        let execution = executor.start_background_execution(snapshot, &key.settings, &name);
-        let mut execution = execution.await.map_err(convert_error)?;
-        run_fill_step(&mut execution, template, step).await?;
-        execution.release();
-        return Ok(Progress::Advanced);
-    }
-    template.remove_obsolete(&tables, times, now);
-    let mut demand = template.demand.lock();
-    // A request can have widened the window meanwhile.
-    if demand.get_times() == times {
-        demand.record_completion(task.table_row_count, now);
-    }
-    Ok(Progress::Complete)
 }

@@ -2,10 +2,12 @@
 //!
 //! - I25: the caller has authorized the query on the snapshot, and has checked its lease.
 //! - I26: after any error, the caller runs the query without cells.
+//! - I23: a merge has at most `MAX_MERGED_ROW_COUNT` input rows.
 
-mod cost;
 mod filling;
+mod job;
 mod maintenance;
+mod requests;
 mod stability;
 mod tables;
 
@@ -13,25 +15,27 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use pagelayer_analysis::{FactScan, Result, Unsupported, get_partitioned_name};
-use pagelayer_engine_protocol::reader::format_input_table;
+use pagelayer_core::Environment;
 use pagelayer_engine_protocol::types::TableName;
-use pagelayer_reuse::{
-    Cover, PartialStore, TableVersion, Template, TemplateKey, concatenate_cells,
-};
-use tokio::sync::Notify;
+use pagelayer_reuse::{Cover, PartialStore, TableVersion, Template, TemplateKey, get_table_times};
 
-use self::cost::{MergeEstimate, check_merge_cost, check_window_size};
-use self::filling::{FillPolicy, fill_and_cover, list_covers};
+use self::filling::{Filler, Target};
+use self::maintenance::Maintainer;
+use self::requests::WaitingRequests;
 use self::stability::DimensionHistory;
-use self::tables::{TreeCache, list_dimension_digests, prefetch_row_groups};
 pub use self::tables::{get_layout, wait_for_read};
+use self::tables::{list_dimension_digests, prefetch_row_groups};
 use crate::engines::Settings;
 use crate::execute::{Executor, SharedWork};
 use crate::options::Options;
 use crate::snapshot::Snapshot;
-use crate::statements::{convert_error, get_current_instant, query_batch};
+use crate::statements::{convert_error, get_current_instant};
 
-const TREE_CACHE_SHARE_DIVISOR: u64 = 32;
+const MAX_MERGED_ROW_COUNT: usize = 2_000_000;
+/// A larger merge takes over 0.2 ms, and leaves the runtime's threads.
+const MAX_INLINE_ROW_COUNT: usize = 32_768;
+/// Merging a partial row costs as much as scanning this many stored rows.
+const PARTIAL_ROW_COST: u64 = 3;
 
 /// The request for which partial rows are computed.
 #[derive(Clone, Copy)]
@@ -42,37 +46,44 @@ pub struct CellRequest<'a> {
 }
 
 pub struct Cells {
-    pub store: PartialStore,
-    executor: Arc<Executor>,
-    trees: TreeCache,
-    /// Wakes the background filling.
-    fill_request: Notify,
+    filler: Arc<Filler>,
+    maintainer: Arc<Maintainer>,
+    waiting_requests: WaitingRequests,
     /// A smaller window is refused. With 0, no cost is considered.
     min_row_count: u64,
     dimensions: DimensionHistory,
 }
 
+fn count_window_rows(tables: &[TableVersion], scan: &FactScan, max_row_count: u64) -> u64 {
+    let count_rows =
+        |table: &TableVersion| table.tree.count_rows(scan.window.get_hull(), max_row_count);
+    tables.iter().map(count_rows).sum()
+}
+
 impl Cells {
-    pub fn new(executor: Arc<Executor>, options: &Options) -> Self {
-        let tree_bytes = options.get_partial_cache_bytes() / TREE_CACHE_SHARE_DIVISOR;
+    pub fn new(executor: Arc<Executor>, options: &Options, environment: Environment) -> Self {
+        let filler = Arc::new(Filler::new(executor.clone(), options, environment));
         Self {
-            store: PartialStore::new(options.get_partial_cache_bytes() - tree_bytes),
-            executor,
-            trees: TreeCache::new(tree_bytes),
-            fill_request: Notify::new(),
+            maintainer: Arc::new(Maintainer::new(filler.clone(), executor)),
+            filler,
+            waiting_requests: WaitingRequests::default(),
             min_row_count: options.reuse_min_rows,
             dimensions: DimensionHistory::default(),
         }
     }
 
-    /// Never returns.
-    pub async fn run_maintenance(self: &Arc<Self>) {
-        maintenance::maintain_partial_results(self, &self.executor).await;
+    pub fn get_store(&self) -> &PartialStore {
+        &self.filler.store
     }
 
-    /// Prepares the active templates for requests on `snapshot`.
-    pub async fn prepare_snapshot(self: &Arc<Self>, snapshot: &Arc<Snapshot>) {
-        tokio::spawn(maintenance::prepare_layouts(self.clone(), snapshot.clone()));
+    /// Never returns.
+    pub async fn run_maintenance(&self) {
+        self.maintainer.run_background_rounds().await;
+    }
+
+    /// Prepares the recently requested windows for `snapshot`. The work continues if the future is dropped.
+    pub async fn prepare_snapshot(&self, snapshot: &Arc<Snapshot>) {
+        let _ = tokio::spawn(self.maintainer.clone().prepare_snapshot(snapshot.clone())).await;
     }
 
     /// Whether `table` changes rarely enough to be part of a template's key.
@@ -90,119 +101,108 @@ impl Cells {
         settings: &Settings,
         request: CellRequest<'_>,
     ) -> Result<RecordBatch> {
-        if !self.store.is_enabled() {
+        if !self.filler.store.is_enabled() {
             return Err(Unsupported("--partial-cache-size is 0".to_owned()));
         }
-        let (query, window, times) = (&scan.query, &scan.window, scan.window.get_hull());
-        let tables = (self.trees)
+        let (query, times) = (&scan.query, scan.window.get_hull());
+        let tables = (self.filler.trees)
             .list_versions(snapshot, &scan.tables, query, times)
-            .await;
-        let dimension_digests = list_dimension_digests(snapshot, query).await?;
-        for (read, digest) in query.get_dimensions().iter().zip(&dimension_digests) {
-            self.dimensions.record_digest(read, *digest);
-        }
-        let key = || TemplateKey {
-            table: get_partitioned_name(&scan.tables[0]),
-            query: query.clone(),
-            dimension_digests: dimension_digests.clone(),
-            settings: settings.clone(),
-        };
-        // A request counts even if its layouts time out, as they can on a new host.
-        let tables =
-            tables.inspect_err(|_| drop(self.record_request(key(), scan, &[], request)))?;
-        let window_row_count = (tables.iter())
-            .map(|table| table.tree.count_rows(times))
-            .sum();
-        if let Err(reason) = check_window_size(window_row_count, self.min_row_count) {
-            for TableVersion { table, tree, .. } in &tables {
+            .await?;
+        if count_window_rows(&tables, scan, self.min_row_count) < self.min_row_count {
+            for TableVersion { table, tree } in &tables {
                 prefetch_row_groups(snapshot, table, query, &tree.list_leaves(times)).await?;
             }
-            return Err(reason);
+            return Err(Unsupported(
+                "the window has fewer rows than --reuse-min-rows".to_owned(),
+            ));
         }
-        let template = self.record_request(key(), scan, &tables, request);
+        let template = self.find_template(snapshot, scan, settings).await?;
+        let now = get_current_instant();
+        if count_window_rows(&tables, scan, 1) == 0 {
+            let demand = template.demand.lock();
+            let reason = demand.check_suspension(now).err();
+            return Err(Unsupported(
+                reason
+                    .unwrap_or("no row group has a time in the window")
+                    .to_owned(),
+            ));
+        }
+        if request.request_count > 0 {
+            let (newest_time, wall_time) = (
+                get_table_times(&tables).max,
+                self.filler.get_wall_time(query),
+            );
+            (template.demand.lock()).record_requests(
+                request.request_count,
+                &scan.window,
+                newest_time,
+                (now, wall_time),
+            );
+        }
         if let Some(shared_work) = request.shared_work {
             shared_work.copy_partials(&template, &tables, times).await;
         }
-        let name = format!("{:?}", template.digest);
-        let execution = (self.executor).start_nested_execution(snapshot, settings, &name);
-        let mut execution = execution.await.map_err(convert_error)?;
-        let status =
-            (template.demand.lock().check_active(get_current_instant())).map_err(str::to_owned);
-        let policy = FillPolicy {
-            fills_few_rows: request.request_count == 0 || self.min_row_count == 0,
-            fills_many_rows: request.request_count > 0 && self.executor.admission.is_busy(),
+        let mut cover = template.cells.cover_window(&tables, &scan.window, now);
+        let target = Arc::new(Target {
+            snapshot: snapshot.clone(),
+            template,
+            tables,
+        });
+        let kind = match (cover.gaps.is_empty(), cover.has_interior) {
+            (true, true) => "interior",
+            (true, false) => "cells",
+            (false, _) if cover.gaps.iter().all(|gap| gap.is_edge()) => "edge_scan",
+            (false, _) => "fill",
         };
-        let covers = match status {
-            Ok(()) => {
-                fill_and_cover(
-                    &mut execution,
-                    &template,
-                    &tables,
-                    window,
-                    policy,
-                    &self.fill_request,
-                )
-                .await
-            }
-            Err(_) => list_covers(&template, &tables, window),
-        };
-        let sum_covers = |measure: fn(&Cover) -> u64| covers.iter().map(measure).sum::<u64>();
-        let pairs = tables.iter().zip(&covers);
-        let mut queries = Vec::from_iter(
-            (pairs.clone()).flat_map(|(table, cover)| cover.list_scans(table, query)),
-        );
-        let estimate = MergeEstimate {
-            window_row_count,
-            scanned_row_count: sum_covers(|cover| cover.scanned_row_count),
-            missing_row_count: sum_covers(|cover| cover.missing_row_count),
-            merged_row_count: sum_covers(Cover::count_cached_rows),
-            scan_count: queries.len(),
-        };
-        if let Err(reason) = check_merge_cost(estimate, self.min_row_count, status.err().as_deref())
-        {
-            execution.release();
-            return Err(reason);
+        metrics::counter!("pagelayer_query_cell_requests_total", "source" => kind).increment(1);
+        if !cover.gaps.is_empty() {
+            let fill = self
+                .waiting_requests
+                .fill_window(&self.filler, &target, &scan.window);
+            cover = Box::pin(fill).await?;
         }
-        for (TableVersion { table, .. }, cover) in pairs {
-            prefetch_row_groups(snapshot, table, query, &cover.list_scanned_leaves()).await?;
-        }
-        let input = concatenate_cells(&covers).map_err(convert_error)?;
-        if input.is_some() {
-            queries.push(format!("FROM {}", format_input_table(0)));
-        } else if queries.is_empty() {
-            queries.push(query.get_scan_sql(&scan.tables[0], Some(&[]), window));
-        }
-        let sql = query.get_merge_sql(&format!(
-            "(SELECT 0, * FROM ({}))",
-            queries.join(" UNION ALL ")
-        ));
-        let mut rows = query_batch(&mut execution, sql, input, usize::MAX).await?;
-        execution.release();
-        rows.remove_column(0);
-        Ok(rows)
+        self.merge_cover(&target, scan, cover).await
     }
 
-    fn record_request(
+    async fn find_template(
         &self,
-        key: TemplateKey,
+        snapshot: &Snapshot,
         scan: &FactScan,
-        tables: &[TableVersion],
-        request: CellRequest<'_>,
-    ) -> Arc<Template> {
-        let now = get_current_instant();
-        let template = self.store.get_template(key, now);
-        if request.request_count > 0 {
-            let newest_time = tables
-                .iter()
-                .filter_map(TableVersion::get_newest_time)
-                .max();
-            template.demand.lock().record_requests(
-                request.request_count,
-                scan.window.get_hull(),
-                newest_time.unwrap_or(i64::MIN),
-                now,
-            );
+        settings: &Settings,
+    ) -> Result<Arc<Template>> {
+        let dimension_digests = list_dimension_digests(snapshot, &scan.query).await?;
+        for (read, digest) in scan.query.get_dimensions().iter().zip(&dimension_digests) {
+            self.dimensions.record_digest(read, *digest);
         }
-        template
+        let key = TemplateKey {
+            table: get_partitioned_name(&scan.tables[0]),
+            query: Arc::new(scan.query.clone()),
+            dimension_digests,
+            settings: settings.clone(),
+        };
+        Ok(self.filler.store.get_template(key, get_current_instant()))
+    }
+
+    async fn merge_cover(
+        &self,
+        target: &Target,
+        scan: &FactScan,
+        cover: Cover,
+    ) -> Result<RecordBatch> {
+        let (cells, row_count) = (&target.template.cells, cover.count_rows());
+        if row_count <= MAX_INLINE_ROW_COUNT {
+            return cells.merge_cover(&cover);
+        }
+        let cost = row_count as u64 * PARTIAL_ROW_COST;
+        if row_count > MAX_MERGED_ROW_COUNT
+            || (self.min_row_count > 0 && count_window_rows(&target.tables, scan, cost) < cost)
+        {
+            return Err(Unsupported(
+                "merging its partial results would cost as much as scanning the window".to_owned(),
+            ));
+        }
+        let cells = cells.clone();
+        (tokio::task::spawn_blocking(move || cells.merge_cover(&cover)).await)
+            .map_err(convert_error)?
     }
 }

@@ -4,40 +4,56 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagelayer_analysis::{PartialQuery, Result, TimeRange, Unsupported};
-use pagelayer_duckdb_format::{Fingerprint, FormatError, Result as FormatResult, TableLayout};
+use pagelayer_duckdb_format::{Fingerprint, Result as FormatResult, TableLayout};
 use pagelayer_engine_protocol::types::TableName;
 use pagelayer_reuse::{TableVersion, Tree};
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use rustc_hash::FxHashSet;
+use tokio::sync::Semaphore;
 
 use crate::snapshot::Snapshot;
 use crate::statements::convert_error;
 
 /// I26. The read continues, so a later query finds the layout.
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(1);
-/// About 8 billion rows. Each scan by rowid walks all row groups of its table.
-const MAX_ROW_GROUP_COUNT: u64 = 65_536;
+/// The trees of a table that are kept: those of the last few snapshots with a change.
+const MAX_VERSION_COUNT: usize = 4;
 /// A larger tree takes over a millisecond to build.
 const MAX_INLINE_LEAF_COUNT: usize = 4096;
+/// About what a tree does not share with its predecessor.
+const ROOT_BYTES: usize = 1024;
 const MAX_PREFETCHED_LEAF_COUNT: usize = 64;
 /// 64 MiB of default-size blocks.
 const MAX_PREFETCHED_BLOCK_COUNT: usize = 256;
 
+/// A stored table, the columns that are read, and whether the first is a time column.
+type TreeKey = (TableName, Vec<String>, bool);
+
+struct TreeVersions {
+    /// That of the first tree, from which the next one is derived.
+    layout: TableLayout,
+    /// By the digest of their layouts. They share most nodes.
+    trees: Vec<(Fingerprint, Arc<Tree>)>,
+}
+
 #[derive(Clone)]
 struct TreeWeighter;
 
-/// The layout's digest, and whether its first column is a time column.
-type TreeKey = (Fingerprint, bool);
-
-impl Weighter<TreeKey, Arc<Tree>> for TreeWeighter {
-    fn weight(&self, _: &TreeKey, tree: &Arc<Tree>) -> u64 {
-        tree.get_size_bytes() as u64
+impl Weighter<TreeKey, Arc<TreeVersions>> for TreeWeighter {
+    fn weight(&self, _: &TreeKey, versions: &Arc<TreeVersions>) -> u64 {
+        // The layout is shared with other caches while it is current.
+        let root_bytes = MAX_VERSION_COUNT * ROOT_BYTES;
+        (versions.trees[0].1.get_size_bytes() + root_bytes) as u64
     }
 }
 
-pub struct TreeCache(Mutex<Cache<TreeKey, Arc<Tree>, TreeWeighter>>);
+pub struct TreeCache {
+    versions: Mutex<Cache<TreeKey, Arc<TreeVersions>, TreeWeighter>>,
+    /// Bounds the threads that build large trees, and lets concurrent requests find one build's result.
+    builds: Semaphore,
+}
 
 pub async fn get_layout(
     snapshot: &Snapshot,
@@ -62,25 +78,20 @@ async fn is_table_needed(
     let Some(table) = catalog.find_table(&name.schema, &name.name) else {
         return Ok(true);
     };
-    let summary = snapshot.get_table_summary(table.clone()).await?;
-    if let Some(time_column) = query
+    let Some(time_column) = query
         .get_columns()
         .first()
         .filter(|_| query.has_time_column())
-        && let Some(bounds) = summary.column_bounds[table.find_stored_column(time_column)?.0]
-        && times
+    else {
+        return Ok(true);
+    };
+    let summary = snapshot.get_table_summary(table.clone()).await?;
+    let bounds = summary.column_bounds[table.find_stored_column(time_column)?.0];
+    Ok(bounds.is_none_or(|bounds| {
+        !times
             .intersect(TimeRange::new(bounds.min, bounds.max))
             .is_empty()
-    {
-        return Ok(false);
-    }
-    match summary.row_group_count {
-        ..=MAX_ROW_GROUP_COUNT => Ok(true),
-        _ => Err(FormatError::Unsupported(format!(
-            "table {} has more than {MAX_ROW_GROUP_COUNT} row groups",
-            name.name
-        ))),
-    }
+    }))
 }
 
 pub async fn wait_for_read<T>(
@@ -136,10 +147,14 @@ pub async fn list_dimension_digests(
 
 impl TreeCache {
     pub fn new(capacity_bytes: u64) -> Self {
-        Self(Mutex::new(Cache::with_weighter(
-            capacity_bytes,
-            TreeWeighter,
-        )))
+        Self {
+            versions: Mutex::new(Cache::with_weighter(capacity_bytes, TreeWeighter)),
+            builds: Semaphore::new(1),
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.versions.lock().weight()
     }
 
     /// Omits the tables without rows in `times`.
@@ -162,31 +177,57 @@ impl TreeCache {
                     table.name
                 )));
             }
-            let (key, row_groups) = (
-                (layout.get_digest(), query.has_time_column()),
-                layout.row_groups.clone(),
+            let key = (
+                table.clone(),
+                query.get_columns().to_vec(),
+                query.has_time_column(),
             );
-            let cached_tree = self.0.lock().get(&key).cloned();
-            let tree = match cached_tree {
-                Some(tree) => tree,
-                None => {
-                    let build = move || Arc::new(Tree::new(&layout, key.1));
-                    let tree = match row_groups.len() > MAX_INLINE_LEAF_COUNT {
-                        true => tokio::task::spawn_blocking(build)
-                            .await
-                            .map_err(convert_error)?,
-                        false => build(),
-                    };
-                    self.0.lock().insert(key, tree.clone());
-                    tree
-                }
-            };
             versions.push(TableVersion {
                 table: table.clone(),
-                row_groups,
-                tree,
+                tree: self.get_tree(key, layout).await?,
             });
         }
         Ok(versions)
+    }
+
+    async fn get_tree(&self, key: TreeKey, layout: TableLayout) -> Result<Arc<Tree>> {
+        let (digest, is_large) = (
+            layout.get_digest(),
+            layout.row_groups.len() > MAX_INLINE_LEAF_COUNT,
+        );
+        let mut permit = None;
+        let old = loop {
+            let old = self.versions.lock().get(&key).cloned();
+            let mut trees = old.iter().flat_map(|old| &old.trees);
+            if let Some((_, tree)) = trees.find(|(other, _)| *other == digest) {
+                return Ok(tree.clone());
+            }
+            if !is_large || permit.is_some() {
+                break old;
+            }
+            permit = Some(self.builds.acquire().await);
+        };
+        let has_time_column = key.2;
+        let build = move || {
+            let previous = old.as_ref().map(|old| (&old.layout, &*old.trees[0].1));
+            let mut trees = vec![(
+                digest,
+                Arc::new(Tree::new(&layout, has_time_column, previous)),
+            )];
+            trees.extend(
+                old.iter()
+                    .flat_map(|old| &old.trees)
+                    .take(MAX_VERSION_COUNT - 1)
+                    .cloned(),
+            );
+            TreeVersions { layout, trees }
+        };
+        let versions = match is_large {
+            true => (tokio::task::spawn_blocking(build).await).map_err(convert_error)?,
+            false => build(),
+        };
+        let tree = versions.trees[0].1.clone();
+        self.versions.lock().insert(key, Arc::new(versions));
+        Ok(tree)
     }
 }

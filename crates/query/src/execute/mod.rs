@@ -194,24 +194,7 @@ impl Executor {
         execution.start_rewritten_query(sql).map(|()| execution)
     }
 
-    /// An execution for generated statements that no request waits for. After they have crashed an
-    /// engine, `name` is refused for a time (I22).
-    pub async fn start_background_execution(
-        &self,
-        snapshot: &Arc<Snapshot>,
-        settings: &Settings,
-        name: &str,
-    ) -> Result<Execution> {
-        let slot = self
-            .admission
-            .acquire_slot(&Requester::Background, 0)
-            .await?;
-        let mut connection = self.get_engine(snapshot).await?.connect(settings).await?;
-        connection.start_background_query(name)?;
-        Ok(Execution::new(connection, slot, true))
-    }
-
-    /// Like `start_background_execution`, but it takes no slot, so the caller bounds its concurrency.
+    /// An execution in the engine of `snapshot`. It takes no slot, so the caller bounds its concurrency.
     pub async fn start_scan_execution(
         &self,
         snapshot: &Arc<Snapshot>,
@@ -239,18 +222,6 @@ impl Executor {
             CrashSuspect::Background(name) => connection.start_background_query(name)?,
             CrashSuspect::Rewrite(client_sql) => connection.start_rewritten_query(client_sql)?,
         }
-        Ok(Execution::without_slot(connection))
-    }
-
-    /// Like [`Self::start_background_execution`], for a request that already holds a slot.
-    pub async fn start_nested_execution(
-        &self,
-        snapshot: &Arc<Snapshot>,
-        settings: &Settings,
-        name: &str,
-    ) -> Result<Execution> {
-        let mut connection = self.get_engine(snapshot).await?.connect(settings).await?;
-        connection.start_background_query(name)?;
         Ok(Execution::without_slot(connection))
     }
 

@@ -53,7 +53,7 @@ pub enum Attempt {
 
 impl Planner {
     pub fn new(executor: Arc<Executor>, options: &Options, environment: Environment) -> Self {
-        let cells = Arc::new(Cells::new(executor.clone(), options));
+        let cells = Arc::new(Cells::new(executor.clone(), options, environment.clone()));
         Self {
             cache: ResultCache::new(options.get_cache_bytes(), environment.clone()),
             frequent_queries: FrequentQueries::default(),

@@ -216,7 +216,7 @@ impl TaskScan<'_> {
                     let create_job = |&member| Job::create_shared(vec![member]);
                     return members.iter().map(create_job).collect();
                 }
-                ScanError::Failed
+                ScanError::Quarantined
             }
             (JobError::Failed | JobError::OutOfMemory, Job::OwnSql(_)) => ScanError::Failed,
             (JobError::OutOfMemory, Job::Shared { .. }) => return divide_members(members),

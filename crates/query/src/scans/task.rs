@@ -81,6 +81,8 @@ pub enum ScanError {
     /// readers never select, so it is only logged.
     #[error("computing a partial result failed")]
     Failed,
+    #[error("computing its partial results has crashed the engine")]
+    Quarantined,
     /// No fault of the template.
     #[error("{0}")]
     Unavailable(String),

@@ -77,6 +77,7 @@ impl TemplateCopy {
         );
         let others = self
             .template
+            .cells
             .list_missing_nodes(&self.tables, self.times)
             .others;
         if let Some(source) = self.copy_urgent_nodes(&sources).await
@@ -92,7 +93,10 @@ impl TemplateCopy {
             (sources.iter(), FuturesUnordered::new(), None);
         loop {
             calls.extend(sources.next().map(|address| async move {
-                let nodes = self.template.list_missing_nodes(&self.tables, self.times);
+                let nodes = self
+                    .template
+                    .cells
+                    .list_missing_nodes(&self.tables, self.times);
                 self.copy_nodes(address, nodes.urgent)
                     .await
                     .then_some(address)
@@ -101,7 +105,10 @@ impl TemplateCopy {
                 Ok(None) => return last_source,
                 Ok(Some(Some(address))) => {
                     last_source = Some(address.clone());
-                    if self.template.count_missing_rows(&self.tables, self.times)
+                    if self
+                        .template
+                        .cells
+                        .count_missing_rows(&self.tables, self.times)
                         <= self.max_missing_row_count
                     {
                         return last_source;
@@ -135,11 +142,11 @@ impl TemplateCopy {
                 .increment(bytes.len() as u64);
             let (template, now) = (self.template.clone(), Instant::now().into_std());
             let import = move || match decode_rows(&bytes)?.batches.pop() {
-                Some(rows) => anyhow::Ok(
-                    template
-                        .import_partials(&headers, rows, now)
-                        .map(|()| true)?,
-                ),
+                Some(rows) => {
+                    template.cells.import_partials(&headers, rows, now)?;
+                    template.demand.lock().mark_recurring();
+                    anyhow::Ok(true)
+                }
                 None => Ok(false),
             };
             tokio::task::spawn_blocking(import).await?

@@ -103,16 +103,21 @@ impl SharedWork for PartialCopier {
         tables: &[TableVersion],
         times: TimeRange,
     ) {
-        if (template.demand.lock()).is_suspended(Instant::now().into_std()) {
+        if (template
+            .demand
+            .lock()
+            .check_suspension(Instant::now().into_std()))
+        .is_err()
+        {
             return;
         }
         let transfers = self.transfers.get_transfers(template.digest);
-        let missing_row_count = template.count_missing_rows(tables, times);
+        let missing_row_count = template.cells.count_missing_rows(tables, times);
         self.used_template
             .get_or_init(|| (template.clone(), transfers.clone()));
         // Maintenance lets a template lag, so after a first copy only a large gap is worth another.
         let mut max_missing_row_count = self.min_row_count;
-        if template.has_partials() {
+        if template.cells.has_partials() {
             max_missing_row_count *= LAG_FACTOR;
         }
         if missing_row_count <= max_missing_row_count {

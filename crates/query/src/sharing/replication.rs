@@ -126,8 +126,8 @@ impl Replicator {
     async fn replicate_template(&self, replication: &Replication, snapshot_id: SnapshotId) -> bool {
         {
             let demand = replication.template.demand.lock();
-            let is_active = demand.check_active(Instant::now().into_std()).is_ok();
-            if !is_active || demand.is_incomplete() {
+            let is_active = demand.is_maintained(Instant::now().into_std());
+            if !is_active || demand.is_incomplete {
                 return !is_active;
             }
         }
