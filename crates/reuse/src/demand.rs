@@ -112,6 +112,10 @@ impl Demand {
         });
     }
 
+    pub fn get_request_count(&self) -> u32 {
+        self.request_count
+    }
+
     /// Another service has seen the template recur.
     pub fn mark_recurring(&mut self) {
         self.request_count = self.request_count.max(2);

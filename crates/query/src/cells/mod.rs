@@ -5,6 +5,7 @@
 //! - I23: a merge has at most `MAX_MERGED_ROW_COUNT` input rows.
 
 mod filling;
+mod first_views;
 mod job;
 mod maintenance;
 mod requests;
@@ -18,8 +19,11 @@ use pagelayer_analysis::{FactScan, Result, Unsupported, get_partitioned_name};
 use pagelayer_core::Environment;
 use pagelayer_engine_protocol::types::TableName;
 use pagelayer_reuse::{Cover, PartialStore, TableVersion, Template, TemplateKey, get_table_times};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use self::filling::{Filler, Target};
+use self::first_views::FirstViews;
 use self::maintenance::Maintainer;
 use self::requests::WaitingRequests;
 use self::stability::DimensionHistory;
@@ -42,6 +46,8 @@ const PARTIAL_ROW_COST: u64 = 3;
 pub struct CellRequest<'a> {
     /// The clients' requests that it stands for: none for a warm-up.
     pub request_count: u32,
+    /// Equal for texts that differ only in literals.
+    pub text_hash: u64,
     pub shared_work: Option<&'a dyn SharedWork>,
 }
 
@@ -49,6 +55,9 @@ pub struct Cells {
     filler: Arc<Filler>,
     maintainer: Arc<Maintainer>,
     waiting_requests: WaitingRequests,
+    first_views: FirstViews,
+    /// Cancelled once the last snapshot is prepared.
+    preparation_end: Mutex<Option<CancellationToken>>,
     /// A smaller window is refused. With 0, no cost is considered.
     min_row_count: u64,
     dimensions: DimensionHistory,
@@ -67,6 +76,8 @@ impl Cells {
             maintainer: Arc::new(Maintainer::new(filler.clone(), executor)),
             filler,
             waiting_requests: WaitingRequests::default(),
+            first_views: FirstViews::default(),
+            preparation_end: Mutex::default(),
             min_row_count: options.reuse_min_rows,
             dimensions: DimensionHistory::default(),
         }
@@ -83,7 +94,17 @@ impl Cells {
 
     /// Prepares the recently requested windows for `snapshot`. The work continues if the future is dropped.
     pub async fn prepare_snapshot(&self, snapshot: &Arc<Snapshot>) {
-        let _ = tokio::spawn(self.maintainer.clone().prepare_snapshot(snapshot.clone())).await;
+        let end = CancellationToken::new();
+        *self.preparation_end.lock() = Some(end.clone());
+        let (preparation, guard) = (
+            self.maintainer.clone().prepare_snapshot(snapshot.clone()),
+            end.drop_guard(),
+        );
+        let _ = tokio::spawn(async move {
+            let _guard = guard;
+            preparation.await;
+        })
+        .await;
     }
 
     /// Whether `table` changes rarely enough to be part of a template's key.
@@ -103,6 +124,11 @@ impl Cells {
     ) -> Result<RecordBatch> {
         if !self.filler.store.is_enabled() {
             return Err(Unsupported("--partial-cache-size is 0".to_owned()));
+        }
+        if request.request_count == 0 {
+            // A warm-up would scan for one template what the preparation scans for all.
+            let end = self.preparation_end.lock().clone();
+            futures::future::OptionFuture::from(end.map(CancellationToken::cancelled_owned)).await;
         }
         let (query, times) = (&scan.query, scan.window.get_hull());
         let tables = (self.filler.trees)
@@ -127,7 +153,11 @@ impl Cells {
                     .to_owned(),
             ));
         }
+        let earlier_count = template.demand.lock().get_request_count();
         if request.request_count > 0 {
+            if earlier_count == 1 {
+                self.first_views.record_recurrence(request.text_hash);
+            }
             let (newest_time, wall_time) = (
                 get_table_times(&tables).max,
                 self.filler.get_wall_time(query),
@@ -148,6 +178,10 @@ impl Cells {
             template,
             tables,
         });
+        let is_first_view = earlier_count == 0 && !target.template.cells.has_partials();
+        if is_first_view {
+            self.first_views.admit_fill(request.text_hash)?;
+        }
         let kind = match (cover.gaps.is_empty(), cover.has_interior) {
             (true, true) => "interior",
             (true, false) => "cells",
@@ -159,7 +193,11 @@ impl Cells {
             let fill = self
                 .waiting_requests
                 .fill_window(&self.filler, &target, &scan.window);
-            cover = Box::pin(fill).await?;
+            cover = Box::pin(fill).await.inspect_err(|_| {
+                if is_first_view {
+                    self.first_views.record_failure(request.text_hash);
+                }
+            })?;
         }
         self.merge_cover(&target, scan, cover).await
     }

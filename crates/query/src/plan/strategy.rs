@@ -136,6 +136,7 @@ impl Reuse {
         let _stage = enter_stage(Stage::Cells);
         let request = CellRequest {
             request_count: subject.requester.is_client().into(),
+            text_hash: query.template_hash,
             shared_work: query.shared_work.as_deref(),
         };
         let slot = self.take_slot(subject).await?;
