@@ -183,7 +183,7 @@ def test_background_fill_that_crashes_is_refused_on_later_snapshots(start_cluste
         wait_until(start_fill, "the fill is pending")
         connection.execute("RESET statement_timeout")
         while not is_fill_refused():
-            for engine in list_engines(cluster):
+            for engine in cluster.get_process_tree("query-0")[1:]:
                 if measure_cpu_percent(engine, 0.5) > 20:
                     with contextlib.suppress(psutil.NoSuchProcess):
                         engine.send_signal(signal.SIGABRT)
