@@ -6,13 +6,12 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use pagelayer_aggregate::MergeFunction;
-use pagelayer_analysis::{Result, TimeRange, Unsupported};
+use pagelayer_analysis::{Result, TimeRange, TimeSet, Unsupported};
 use pagelayer_duckdb_format::Fingerprint;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 
-use crate::interior::Interior;
 use crate::partial::Partial;
 use crate::rows::convert_error;
 use crate::tree::{Node, TableVersion};
@@ -29,6 +28,29 @@ pub(crate) struct Entry {
     pub used_at: Instant,
     /// No cached parent includes it, so every refresh needs it. Never true for an edge.
     pub is_root: bool,
+}
+
+/// The merged partial rows of all stored rows in `times`.
+pub(crate) struct Interior {
+    pub times: TimeSet,
+    /// Those of the tables that may have such rows.
+    pub digests: Vec<Fingerprint>,
+    pub partial: Arc<Partial>,
+    pub used_at: Instant,
+}
+
+pub(crate) fn list_digests(tables: &[TableVersion], times: TimeRange) -> Vec<Fingerprint> {
+    let trees = tables.iter().map(|table| &table.tree);
+    let trees = trees.filter(|tree| !tree.times.intersect(times).is_empty());
+    let mut digests = Vec::from_iter(trees.map(|tree| tree.digest));
+    digests.sort_unstable();
+    digests
+}
+
+impl Interior {
+    fn belongs_to(&self, tables: &[TableVersion]) -> bool {
+        list_digests(tables, self.times.get_hull()) == self.digests
+    }
 }
 
 #[derive(Default)]
@@ -60,6 +82,26 @@ impl Entries {
 
     pub fn has_node(&self, node: &Node) -> bool {
         self.get_complete(node).is_some()
+    }
+
+    /// The widest one that lies in `window`.
+    pub fn find_interior(
+        &mut self,
+        tables: &[TableVersion],
+        window: &TimeSet,
+    ) -> Option<&mut Interior> {
+        let is_selected =
+            |times: &TimeRange| (window.get_ranges().iter()).any(|range| range.contains(*times));
+        let is_usable = |interior: &&mut Interior| {
+            interior.times.get_ranges().iter().all(is_selected) && interior.belongs_to(tables)
+        };
+        self.interiors
+            .iter_mut()
+            .filter(is_usable)
+            .max_by_key(|interior| {
+                let hull = interior.times.get_hull();
+                hull.max.abs_diff(hull.min)
+            })
     }
 
     pub fn insert_node(&mut self, node: &Node, partial: Partial, now: Instant) {

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use pagelayer_analysis::{Result, TimeRange, TimeSet};
-use pagelayer_duckdb_format::Fingerprint;
+use pagelayer_analysis::{Result, TimeSet};
 
-use crate::cache::{CellCache, Entries};
+use crate::cache::{CellCache, Interior, list_digests};
 use crate::cover::Cover;
 use crate::partial::Partial;
 use crate::tree::{TableVersion, get_table_times};
@@ -14,51 +13,6 @@ use crate::tree::{TableVersion, get_table_times};
 const MAX_INTERIOR_COUNT: usize = 32;
 /// I23: with more input rows, a request merges them itself or is refused.
 const MAX_INPUT_ROW_COUNT: usize = 2_000_000;
-
-/// The merged partial rows of all stored rows in `times`.
-pub(crate) struct Interior {
-    pub times: TimeSet,
-    /// Those of the tables that may have such rows.
-    digests: Vec<Fingerprint>,
-    pub partial: Arc<Partial>,
-    pub used_at: Instant,
-}
-
-fn list_digests(tables: &[TableVersion], times: TimeRange) -> Vec<Fingerprint> {
-    let trees = tables.iter().map(|table| &table.tree);
-    let trees = trees.filter(|tree| !tree.times.intersect(times).is_empty());
-    let mut digests = Vec::from_iter(trees.map(|tree| tree.digest));
-    digests.sort_unstable();
-    digests
-}
-
-impl Interior {
-    fn belongs_to(&self, tables: &[TableVersion]) -> bool {
-        list_digests(tables, self.times.get_hull()) == self.digests
-    }
-}
-
-impl Entries {
-    /// The widest one that lies in `window`.
-    pub fn find_interior(
-        &mut self,
-        tables: &[TableVersion],
-        window: &TimeSet,
-    ) -> Option<&mut Interior> {
-        let is_selected =
-            |times: &TimeRange| (window.get_ranges().iter()).any(|range| range.contains(*times));
-        let is_usable = |interior: &&mut Interior| {
-            interior.times.get_ranges().iter().all(is_selected) && interior.belongs_to(tables)
-        };
-        self.interiors
-            .iter_mut()
-            .filter(is_usable)
-            .max_by_key(|interior| {
-                let hull = interior.times.get_hull();
-                hull.max.abs_diff(hull.min)
-            })
-    }
-}
 
 impl CellCache {
     /// Does nothing if `times` has a gap.
