@@ -16,7 +16,7 @@ CLIENT_sqlmesh := sqlmesh==0.228.4
 CLIENT_streamlit := streamlit==1.59.1
 CLIENTS := dbt dlt sqlmesh streamlit
 # Each test worker runs up to three clusters of ten processes, which mostly wait (journal/test-speed.md).
-TEST_WORKERS ?= $(shell n=$$(nproc); echo $$((n < 3 ? 3 : n > 32 ? 32 : n)))
+TEST_WORKERS ?= $(shell n=$$(($$(nproc) * 3 / 4)); echo $$((n < 3 ? 3 : n > 24 ? 24 : n)))
 
 .PHONY: build dist fixtures test-browser test-deployment test-drivers test-superset test test-rust test-python demo bench history replay differential differential-postgres differential-connect differential-reuse simulate fuzz fuzz-requests lint tools libduckdb check-prerequisites install-test-packages
 

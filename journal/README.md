@@ -114,7 +114,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 
 | Entry | Decision |
 | --- | --- |
-| [test-speed](test-speed.md) | Overlap the builds, and run the Python tests on 32 pinned workers |
+| [test-speed](test-speed.md) | Overlap the builds, and run the Python tests on 24 pinned workers |
 | [simulation](simulation.md) | Simulate each process in a paused runtime of its own, under one scheduler |
 | [history-checker](history-checker.md) | Check the promises on real processes under faults, and test the checker with planted bugs |
 | [rolling-upgrade](rolling-upgrade.md) | Rename the old installation instead of replacing its files, and check the upgrade with every client |

@@ -25,6 +25,8 @@ A cluster of 0.3.1 was changed one process at a time, with a write and a seal af
 | The command while an old standby and an old storage node were paused; then the active gateway was killed and both resumed | Both exited with the reason, also after a restart. The standby got no lease |
 | An old metadata node on its directory after the rise | Exited: "the Raft log has format version 2, but this release supports version 1" |
 
+The history checker's rolling upgrade from 0.3.1, with that release's Python package and the command as its last step, had 19 restarts under 145,000 rows/s and no violation. Its longest write gap was 9.9 s, on seven cores of a saturated machine.
+
 ## Limits
 
 - Mounts, query services and commands declare no level. A format that they must read needs a check of its own.

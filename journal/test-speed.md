@@ -5,8 +5,8 @@
 ## Changes
 
 - **One `make --jobs`.** The installs, the three builds and the linters start together. The debug build and clippy have the lowest priority, because the Python tests wait only for the release build.
-- **One worker for each core, up to 32,** each pinned to four cores. Neighboring ranges overlap, so the kernel can still balance them.
-- **Work stealing, with the slowest tests first.** The longest test takes 145 s. `tests/slow_tests.txt` lists those over 45 s; a stale line costs only time. The other tests keep their order, so they still share clusters.
+- **Three workers for every four cores, up to 24,** each pinned to four cores. Neighboring ranges overlap, so the kernel can still balance them. One worker for each core left too little for the tests with deadlines.
+- **Work stealing, with the slowest tests first.** The longest test takes 145 s. `tests/slow_tests.txt` lists the eleven over 85 s; a stale line costs only time. The other tests keep their order, so they still share clusters.
 - **Thread pools follow the affinity.** The first attempt with 32 workers had 20,000 threads after a minute, of 32,768 process ids. DuckDB counts the host's cores whatever the affinity, and starts four asynchronous threads for each in every instance, so each gateway engine had 292 threads.
   Even 16 workers reached about 15,000. The engine now takes both counts from its affinity, and the workers set `SLURM_CPUS_ON_NODE`, which DuckDB reads, for their own instances. 32 workers peak at 12,700.
   `async_threads = 0` was rejected for the gateway, because DuckDB's block allocator returns memory on those threads.
@@ -19,6 +19,7 @@ Eight other builds and test runs shared the machine, at a load average of 90 to 
 | --- | --- |
 | Python tests, 16 workers, the engine of 0.3.1 | Stopped at 3,551 of 3,912 tests after 12:07 |
 | Python tests, 32 workers | 10:17, of which collection took 0:54 |
+| `.ci/run` from a fresh clone, 32 workers | 29:18: the release build took 15:57 on the cores that were left, the Python tests 11:10, and the Rust tests 2:22. The clone took 6.6 GB |
 
 ## Intermittent failures
 
@@ -26,5 +27,6 @@ Eight other builds and test runs shared the machine, at a load average of 90 to 
 | --- | --- | --- |
 | A restarted metadata node accepted a revoked token | The node had learned of the revocation from the leader's view, and the quorum of the other two had committed it. Its own log lacked the entry | The test stops another member first, so the quorum includes the node |
 | A probe of a query service was refused for 10 minutes | The test crashes engines, and the probe `SELECT 1` had run on dying ones, so the quarantine refused its text | Each probe has another text |
+| Four benchmark and client tests exceeded their deadlines, at a load average of 180 | The first list of slow tests had all over 45 s, with every parameter. So all benchmark programs, which use several cores each, ran at once and on neighboring workers | The list names single cases over 85 s, spread over the cores, and there are 24 workers |
 | None observed | `up` reported a cluster as ready before each process had loaded the tokens, and while the placement of more than three storage nodes was moving | It waits for both |
 | None observed | A restarted `up` could take a port that another cluster had reserved since, because both bind with `SO_REUSEADDR` | Each reservation also holds an abstract Unix socket with the port's number |

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 WORKER_CORE_COUNT = 4
-# One test id on each line, without its parameters, the slowest first.
+# The ids of the tests that take over 85 s. Most keep several cores busy, so keep the list short.
 SLOW_TESTS_PATH = Path(__file__).with_name("slow_tests.txt")
 
 
@@ -24,10 +24,8 @@ def pytest_configure(config):
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config, items):
     if worker := getattr(config, "workerinput", None):
-        ranks = {name: rank for rank, name in enumerate(SLOW_TESTS_PATH.read_text().split())}
-        items[:] = order_tests(
-            items, lambda item: ranks.get(item.nodeid.partition("[")[0]), worker["workercount"]
-        )
+        slow_ids = set(SLOW_TESTS_PATH.read_text().splitlines())
+        items[:] = order_tests(items, lambda item: item.nodeid in slow_ids, worker["workercount"])
 
 
 def select_cores(cores, worker_index, worker_count):
@@ -36,19 +34,18 @@ def select_cores(cores, worker_index, worker_count):
     return {cores[(first_index + offset) % len(cores)] for offset in range(WORKER_CORE_COUNT)}
 
 
-def order_tests(tests, get_rank, worker_count):
-    """Starts each worker's range with its share of the tests that have a rank.
+def order_tests(tests, is_slow, worker_count):
+    """Starts the workers' ranges with the slow tests, spread evenly over the cores.
 
     `--dist worksteal` gives each worker one contiguous range, and moves tests from its end. The
     other tests keep their order, so that they share their module's and package's fixtures.
     """
-    slow_tests = sorted((test for test in tests if get_rank(test) is not None), key=get_rank)
-    other_tests = iter(test for test in tests if get_rank(test) is None)
-    ordered_tests = []
-    for worker_index in range(worker_count):
-        range_end = len(ordered_tests) + (len(tests) - len(ordered_tests)) // (
-            worker_count - worker_index
-        )
-        ordered_tests += slow_tests[worker_index::worker_count]
-        ordered_tests += itertools.islice(other_tests, max(0, range_end - len(ordered_tests)))
+    slow_tests, other_tests = list(filter(is_slow, tests)), itertools.filterfalse(is_slow, tests)
+    ordered_tests, slow_count = [], len(slow_tests)
+    for index in range(worker_count):
+        range_length = (len(tests) - len(ordered_tests)) // (worker_count - index)
+        share = slow_tests[
+            index * slow_count // worker_count : (index + 1) * slow_count // worker_count
+        ]
+        ordered_tests += [*share, *itertools.islice(other_tests, max(0, range_length - len(share)))]
     return ordered_tests

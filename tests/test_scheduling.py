@@ -8,13 +8,12 @@ from tests.scheduling import order_tests, select_cores
 @pytest.mark.parametrize("worker_count", [1, 3, 32])
 @pytest.mark.parametrize("slow_count", [0, 2, 40, 50])
 def test_order_keeps_every_test(worker_count, slow_count):
-    ranks = {test: -test for test in range(slow_count)}
-    assert sorted(order_tests(range(50), ranks.get, worker_count)) == list(range(50))
+    tests = list(range(50))
+    assert sorted(order_tests(tests, lambda test: test < slow_count, worker_count)) == tests
 
 
-def test_each_range_starts_with_slow_tests():
-    ranks = {"x": 0, "y": 1, "z": 2}
-    assert "".join(order_tests("abzcyxd", ranks.get, 2)) == "xza" + "ybcd"
+def test_slow_tests_start_ranges_that_are_far_apart():
+    assert "".join(order_tests("abXYcdefg", str.isupper, 4)) == "ab" + "Xc" + "de" + "Yfg"
 
 
 def test_workers_share_the_cores_evenly():
