@@ -155,6 +155,38 @@ def test_upsert_refuses_a_repeated_key(cursor, statement):
     assert run(cursor, changed_keys) == [(1,), (500,)]
 
 
+@pytest.mark.parametrize(
+    ("write", "expected"),
+    [
+        ("DELETE FROM staging RETURNING *", []),
+        ("WITH unused AS (SELECT 1) DELETE FROM staging RETURNING *", []),
+        ("UPDATE staging SET version = version + 1 RETURNING id, 5", [(1, 6), (2, 6)]),
+        ("INSERT INTO staging FROM staging RETURNING *", [(1, 5), (1, 5), (2, 5), (2, 5)]),
+    ],
+)
+def test_write_in_the_with_clause_of_an_upsert_runs_once(cursor, write, expected):
+    create_shipments(cursor)
+    run(
+        cursor,
+        "CREATE TABLE staging AS SELECT range AS id, 5 AS version FROM range(1, 3)",
+        f"WITH moved AS ({write}) INSERT OR REPLACE INTO shipments (id, version) FROM moved",
+    )
+    sql = "SELECT id, version FROM shipments WHERE version > 0 ORDER BY id"
+    assert run(cursor, sql) == [(1, 5), (2, 5)]
+    assert run(cursor, "FROM staging ORDER BY id") == expected
+
+
+def test_trigger_of_an_upsert_takes_one_source_row(cursor):
+    create_shipments(cursor)
+    run(
+        cursor,
+        "CREATE TABLE batches (id INTEGER PRIMARY KEY, name VARCHAR)",
+        f"CREATE TRIGGER apply_changes AFTER INSERT ON batches FOR EACH STATEMENT {UPDATE}",
+        "INSERT OR REPLACE INTO batches VALUES (1, 'a'), (2, 'b')",
+    )
+    assert run(cursor, MIXED_COUNT) == [(0,)]
+
+
 def test_upsert_compares_keys_as_its_table_does(cursor):
     run(
         cursor,

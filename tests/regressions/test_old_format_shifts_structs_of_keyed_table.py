@@ -56,6 +56,15 @@ def test_new_rows_keep_their_values(start_cluster, storage_version):
     assert {table: cluster.query(create_query(table)) for table in CASES} == row_counts
 
 
+def test_update_with_a_repeated_source_row_keeps_its_values(start_cluster):
+    """It deletes and inserts its rows, although its plan updates them in place."""
+    cluster = start_cluster(*create_arguments("v1.5.0"))
+    cluster.execute(KEYED.replace("#", "joined"), "INSERT INTO joined (id) FROM range(3000)")
+    cluster.seal()
+    cluster.execute("UPDATE joined SET label = {'x': id} FROM range(2) WHERE id >= 1000")
+    assert cluster.execute(create_query("joined")) == [(2000,)]
+
+
 def test_large_load_keeps_its_values(start_cluster):
     """A staging table would get a partial row group of compressed NULLs, and then the new rows."""
     cluster = start_cluster(*create_arguments("v1.5.0"), "--gateway-arg=--staging-threshold=1MiB")

@@ -343,7 +343,7 @@ impl StatementExecutor {
         let statement = applied.replacement.as_ref().unwrap_or(&approved.statement);
         if let Some(batch) = &parameters
             && applied.replacement.is_none()
-            && approved.repeated_key_check.is_none()
+            && approved.repeated_key_checks.is_empty()
             && let Some(insert) =
                 BulkInsert::prepare(&self.connection, self.get_guard(), approved, batch)?
         {
@@ -430,10 +430,10 @@ impl StatementExecutor {
     }
 
     fn check_keys(&self, approved: &ApprovedStatement, row: &Parameters) -> EngineResult<()> {
-        if let Some(check) = &approved.repeated_key_check
-            && check.run(&self.connection, row)?
-        {
-            (self.workarounds).add(&self.connection, Fault::UpdateInPlace)?;
+        for check in &approved.repeated_key_checks {
+            if check.run(&self.connection, row)? {
+                (self.workarounds).add(&self.connection, Fault::UpdateInPlace)?;
+            }
         }
         Ok(())
     }

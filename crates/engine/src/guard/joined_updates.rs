@@ -12,10 +12,30 @@ use crate::sql::clauses::Modification;
 use crate::writer::equal_intervals::has_referenced_table;
 use crate::writer::partition::PartitionStatement;
 use crate::writer::repeated_keys::RepeatedKeyCheck;
+use crate::writer::replay::inserts_need_checkpoint;
 
 impl Guard {
+    pub(super) fn add_join_check(
+        &self,
+        cursor: &TokenCursor,
+        inspector: &mut Inspector,
+        approved: &mut ApprovedStatement,
+    ) -> EngineResult<()> {
+        let Some(check) = self.create_join_check(cursor, inspector, approved)? else {
+            return Ok(());
+        };
+        // The plan shows an update in place, but the execution may insert the rows (I13).
+        let analysis = &mut inspector.analysis;
+        for table in (analysis.written_tables.iter()).filter(|_| check.may_reinsert_rows()) {
+            let path = [&*table.catalog, &*table.schema, &*table.name];
+            analysis.needs_checkpoint |= inserts_need_checkpoint(inspector.connection, &path)?;
+        }
+        approved.repeated_key_checks.push(check);
+        Ok(())
+    }
+
     /// `None` if the statement in `cursor` updates at most one plain column of each table in place.
-    pub(super) fn create_join_check(
+    fn create_join_check(
         &self,
         cursor: &TokenCursor,
         inspector: &Inspector,

@@ -85,7 +85,7 @@ pub struct ApprovedStatement {
     pub view_change: Option<ViewChange>,
     pub suspected_faults: Option<SuspectedFaults>,
     pub interval_update: Option<IntervalUpdate>,
-    pub repeated_key_check: Option<RepeatedKeyCheck>,
+    pub repeated_key_checks: Vec<RepeatedKeyCheck>,
     /// It may update an INTERVAL, and needs no `interval_update` if it deletes and inserts its rows.
     must_reinsert_rows: bool,
     /// It calls a function that returns a failed allocation as its value.
@@ -132,7 +132,7 @@ impl ApprovedStatement {
             || self.names_sequence_function
             || self.suspected_faults.is_some()
             || self.interval_update.is_some()
-            || self.repeated_key_check.is_some()
+            || !self.repeated_key_checks.is_empty()
         {
             return None;
         }
@@ -146,7 +146,7 @@ impl ApprovedStatement {
             view_change: None,
             suspected_faults: None,
             interval_update: None,
-            repeated_key_check: None,
+            repeated_key_checks: Vec::new(),
             must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
@@ -210,7 +210,7 @@ impl Guard {
             view_change: None,
             suspected_faults: None,
             interval_update: None,
-            repeated_key_check: None,
+            repeated_key_checks: Vec::new(),
             must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
@@ -275,9 +275,8 @@ impl Guard {
             connection.run("ROLLBACK")?;
         }
         reached.0.extend(result?);
-        if let Some(check) = RepeatedKeyCheck::create_for_upsert(connection, &cursor)? {
-            approved.repeated_key_check = Some(check);
-        }
+        (approved.repeated_key_checks)
+            .extend(RepeatedKeyCheck::create_for_upsert(connection, &cursor)?);
 
         approved.catches_allocation_failures = reached.calls_any(SERIALIZING_FUNCTIONS);
         let analysis = &mut approved.analysis;
@@ -450,7 +449,7 @@ impl Guard {
             view_change: None,
             suspected_faults: explained.suspected_faults,
             interval_update: None,
-            repeated_key_check: None,
+            repeated_key_checks: Vec::new(),
             must_reinsert_rows: false,
             catches_allocation_failures: false,
             has_planned_types: true,
@@ -531,7 +530,7 @@ impl Guard {
         approved.has_planned_types = inspector.has_plan && !alters_type;
         avoid_equal_intervals(cursor, &reached, &mut inspector, approved)?;
         if reached.has_word(phrases::JOINED_UPDATE) {
-            approved.repeated_key_check = self.create_join_check(cursor, &inspector, approved)?;
+            self.add_join_check(cursor, &mut inspector, approved)?;
         }
         let is_query = inspector.analysis.kind == StatementKind::Query;
         let has_plan_hash = inspector.has_plan && !is_query;

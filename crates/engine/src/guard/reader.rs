@@ -141,7 +141,7 @@ impl Guard {
             view_change: None,
             suspected_faults: self.list_suspected_faults(cursor.sql, &reached, true),
             interval_update: None,
-            repeated_key_check: None,
+            repeated_key_checks: Vec::new(),
             must_reinsert_rows: false,
             catches_allocation_failures: reached.calls_any(super::SERIALIZING_FUNCTIONS),
             has_planned_types: true,

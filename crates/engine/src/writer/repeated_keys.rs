@@ -68,7 +68,8 @@ pub struct RepeatedKeyCheck {
 }
 
 impl RepeatedKeyCheck {
-    /// `None` unless the statement in `cursor` is an upsert that updates, and may have several rows.
+    /// `None` unless the statement in `cursor` is an upsert that updates, may have several rows, and
+    /// has no write in its WITH clause.
     pub fn create_for_upsert(
         connection: &Connection,
         cursor: &TokenCursor,
@@ -77,7 +78,8 @@ impl RepeatedKeyCheck {
         let updates_rows = cursor.is_at(verb, &["insert", "or", "replace"])
             || (cursor.is_at(verb, &["insert"])
                 && cursor.find_clause(verb, &["do", "update"]).is_some());
-        if !updates_rows {
+        // The query repeats the WITH clause, and so would run a write of that clause a second time.
+        if !updates_rows || (0..verb).any(|index| cursor.is_write_verb(index)) {
             return Ok(None);
         }
         // The query lacks some of the statement's `?` markers.
@@ -134,6 +136,10 @@ impl RepeatedKeyCheck {
                 table.to_sql()
             )),
         })
+    }
+
+    pub fn may_reinsert_rows(&self) -> bool {
+        self.refusal.is_none()
     }
 
     /// Returns whether the execution with `parameters` must delete and insert its rows.
