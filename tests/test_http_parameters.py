@@ -11,7 +11,8 @@ UUID = "00000000-0000-0000-0000-000000000001"
 TABLE = f"""(
     SELECT 1 AS id, [1, 2] AS ids, [[1, 2]] AS lists, '[1, 2]'::JSON AS document, '007' AS code,
         TIMESTAMP '2026-01-01' AS time, [time] AS times, {{'id': id, 'time': time}} AS key,
-        'a'::ENUM('a', 'b') AS kind, '{UUID}'::UUID AS uuid, 12.50 AS price
+        'a'::ENUM('a', 'b') AS kind, '{UUID}'::UUID AS uuid, 12.50 AS price,
+        1::BIGNUM AS number, 'a'::VARIANT AS variant
 ) AS t"""
 CAST_ADVICE = "cast the parameter, as in"
 
@@ -41,6 +42,8 @@ def check_refusal(reply, message=CAST_ADVICE):
         ("id NOT IN ?", [[11, 21]]),
         ("time IN ? AND uuid IN ? AND price IN ?", [[TIME], [UUID], [12.5]]),
         ("code IN ? AND code NOT IN ?", [["007"], [7, "0"]]),
+        ("number IN ? AND variant IN ?", [[1], ["a"]]),
+        ("($1, $2) = (id, 1) OR ($1, $2) = (code, 1)", ["007", 1]),
         ("kind IN ?", [["a", "unknown"]]),
         ("ids IN ?", [[[1, 2], []]]),
         ("lower(code) IN ?", [["007"]]),
@@ -90,6 +93,8 @@ def test_other_use_needs_a_cast(shared_cluster, condition):
     ("condition", "value", "message"),
     [
         ("id IN ?", [1.4], "more decimal places"),
+        ("number IN ?", [1.4], "more decimal places"),
+        ("variant IN ?", [1], "only for strings"),
         ("id IN ?", {"id": 1}, "an object is no list"),
         ("code IN (?)", ["007"], "write `column IN ?`"),
         ("missing = ?", [1], 'column "missing" not found'),
@@ -141,6 +146,48 @@ def test_value_in_a_stored_expression_needs_a_cast(shared_cluster, table_name, s
     sql = statement.format(table_name)
     check_refusal(post_sql(shared_cluster, sql, [TIME]))
     assert "error" not in post_sql(shared_cluster, sql.replace("?", "?::TIMESTAMP[]"), [TIME])
+
+
+@pytest.mark.parametrize(
+    ("condition", "value", "type_name"),
+    [
+        ("[code] <> [?]", "'; \\", "VARCHAR"),
+        ("[code] <> [?]", "long" * 100, "VARCHAR"),
+        ("[code] = [?]", "007", "VARCHAR"),
+        ("[kind] = [?]", "a", "VARCHAR"),
+        ("{'id': id, 'code': code} = {'code': ?, 'id': 1}", "007", "VARCHAR"),
+        ("to_json([code]) = [?]", "007", "VARCHAR"),
+        ("[time, time] = [?, time]", TIME, "TIMESTAMP"),
+        ("[id]::VARCHAR[] = [?]", "1", "VARCHAR"),
+    ],
+    ids=lambda value: value[:40],
+)
+def test_string_in_a_compared_literal_needs_a_cast(shared_cluster, condition, value, type_name):
+    sql = f"SELECT id FROM {TABLE} WHERE {condition}"
+    check_refusal(post_sql(shared_cluster, sql, value))
+    reply = post_sql(shared_cluster, sql.replace("?", f"?::{type_name}"), value)
+    assert reply.get("rows") == [{"id": 1}], reply
+
+
+@pytest.mark.parametrize(
+    ("type_name", "literal"),
+    [
+        ("STRUCT(amount JSON)", "{'amount': '[12345678901234567890.123]'}"),
+        ("MAP(VARCHAR, JSON)", "MAP {'amount': '0.12345678901234567890123'}"),
+    ],
+)
+def test_update_keeps_the_values_of_other_rows(shared_cluster, table_name, type_name, literal):
+    shared_cluster.execute(
+        f"CREATE TABLE {table_name} AS SELECT range AS id, {literal}::{type_name} AS value "
+        "FROM range(2)"
+    )
+    query = f"SELECT value::VARCHAR FROM {table_name} WHERE id = 0"
+    expected = shared_cluster.execute(query)
+    sql = f"UPDATE {table_name} SET value = CASE WHEN id = 1 THEN ? ELSE value END"
+    check_refusal(post_sql(shared_cluster, sql, {"amount": 1}))
+    sql = sql.replace("?", f"?::JSON::{type_name}")
+    assert "error" not in post_sql(shared_cluster, sql, {"amount": 1})
+    assert shared_cluster.execute(query) == expected
 
 
 def test_stored_numbers_keep_their_digits(shared_cluster, table_name):

@@ -15,7 +15,8 @@ use crate::postgres::tokens::{Token, is_any, join_tokens, tokenize_sql};
 use crate::protocol::HttpError;
 use crate::{Backend, RequestContext, RequestError};
 
-const CAST_ADVICE: &str = "cast the parameter, as in ?::INTEGER[] or ?::JSON";
+const CAST_ADVICE: &str =
+    "cast the parameter, as in ?::INTEGER[], or to JSON unless it stands beside a list or struct";
 
 /// Returns the statement to run with `values`, which are JSON texts. A value that a column types
 /// becomes a string, and one with several such markers becomes several values.
@@ -205,6 +206,14 @@ fn format_literal(
     let (data_type, item) = match (usage, column) {
         (Usage::Searched(_), _) if json_text.starts_with('{') => {
             return Err(format!("an object is no list to search: {CAST_ADVICE}"));
+        }
+        (Usage::Searched(_), Some(column))
+            if is_variant(column)
+                && serde_json::from_str::<Vec<Option<String>>>(json_text).is_err() =>
+        {
+            return Err(format!(
+                "a VARIANT column is searched only for strings: {CAST_ADVICE}"
+            ));
         }
         (Usage::Searched(Some(range)), Some(column)) if !is_text(column) && !is_variant(column) => {
             (

@@ -81,6 +81,8 @@ fn format_item(json_text: &str, field: &Field) -> Result<String, String> {
     match field.extension_type_name() {
         _ if json_text == "null" => Ok(json_text.to_owned()),
         _ if is_json(field) => Ok(quote_item(json_text)),
+        // Its Arrow type is text, but it rounds as an integer does.
+        _ if has_type_name(field, "BIGNUM") => format_nested_literal(json_text, &DataType::Int64),
         Some(VARIANT_EXTENSION_NAME) => {
             Err("a value of a VARIANT needs a cast, as in ?::JSON".to_owned())
         }
@@ -93,7 +95,11 @@ fn format_item(json_text: &str, field: &Field) -> Result<String, String> {
 }
 
 pub(super) fn is_json(field: &Field) -> bool {
-    (field.metadata().get(TYPE_KEY)).is_some_and(|name| name == "JSON")
+    has_type_name(field, "JSON")
+}
+
+fn has_type_name(field: &Field, type_name: &str) -> bool {
+    (field.metadata().get(TYPE_KEY)).is_some_and(|name| name == type_name)
 }
 
 fn parse_json<'a, T: Deserialize<'a>>(json_text: &'a str) -> Result<T, String> {
