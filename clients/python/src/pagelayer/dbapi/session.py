@@ -12,7 +12,6 @@ Invariants:
 
 import contextlib
 import enum
-import uuid
 from collections.abc import Callable, Iterator, Sequence, Set
 from dataclasses import dataclass
 from typing import Literal, TypeVar
@@ -272,7 +271,7 @@ class Session(Writer):
             self.rollback()
 
     def begin(self, is_implicit: bool = False) -> None:
-        self._commit_key, self._is_implicit = str(uuid.uuid4()), is_implicit
+        self._commit_key, self._is_implicit = create_key(None), is_implicit
         self.is_committed = self.has_refused_statement = False
         self.phase = Phase.PENDING
 

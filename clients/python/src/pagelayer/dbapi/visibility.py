@@ -4,7 +4,6 @@ import http.client
 import json
 import time
 import urllib.parse
-import uuid
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,6 +17,7 @@ from pagelayer.discovery import (
     create_tls_context,
     refresh_gateways,
 )
+from pagelayer.writer import create_key
 
 # Limits one attempt, so that a gateway that hangs is abandoned.
 ATTEMPT_TIMEOUT_SECONDS = 15
@@ -62,7 +62,7 @@ def call_gateway(
         connection = http.client.HTTPSConnection(
             uri.netloc, timeout=timeout_seconds, context=context
         )
-    headers = {"authorization": f"Bearer {cluster.token}", "idempotency-key": str(uuid.uuid4())}
+    headers = {"authorization": f"Bearer {cluster.token}", "idempotency-key": create_key(None)}
     headers[DATABASE_HEADER] = cluster.database
     try:
         connection.request("POST" if body else "GET", path, body, headers)

@@ -35,7 +35,8 @@ pub async fn recover(runtime: &Arc<Runtime>, backlog: &Backlog) -> Result<Arc<Co
         if !protected.exist() {
             return Ok(BTreeMap::new());
         }
-        let rows = protected.read_keys(connection).await?;
+        let retention = runtime.options.idempotency_key_retention;
+        let rows = protected.read_keys(connection, retention).await?;
         Ok(runtime.environment.run_blocking(|| index_keys(rows)).await)
     };
     let (mut keys, (logged_keys, discarded_positions, mut last_commit_sequence)) =

@@ -25,12 +25,18 @@ pub struct ExpiredKeys {
 }
 
 impl ExpiredKeys {
-    /// Keeps `key` if it is named, and then forgets the oldest keys beyond `max_count`.
-    pub fn insert(&mut self, key: KeyRecord, sequence: CommitSequence, max_count: usize) {
-        if key.clock_seconds % 2 == 1 {
-            (self.sequences).insert(key.hash, sequence);
-            (self.queue).push_back((key.clock_seconds, key.hash));
+    /// Keeps the named ones of `keys`, and then forgets the oldest keys beyond `max_count`. The first
+    /// call, which a failover waits for, builds the map in bulk.
+    pub fn extend(&mut self, mut keys: Vec<(KeyRecord, CommitSequence)>, max_count: usize) {
+        keys.retain(|(key, _)| key.clock_seconds % 2 == 1);
+        let sequences = keys.iter().map(|(key, sequence)| (key.hash, *sequence));
+        match self.sequences.is_empty() {
+            true => self.sequences = sequences.collect(),
+            false => self.sequences.extend(sequences),
         }
+        let mut entries = Vec::from_iter(keys.iter().map(|(key, _)| (key.clock_seconds, key.hash)));
+        entries.sort_unstable_by_key(|(clock_seconds, _)| *clock_seconds);
+        self.queue.extend(entries);
         while self.queue.len() > max_count
             && let Some((clock_seconds, hash)) = self.queue.pop_front()
         {
@@ -55,7 +61,7 @@ mod tests {
             let clock_seconds = encode_clock(index.into(), is_named);
             assert!(clock_seconds - u64::from(index) <= 1);
             let record = KeyRecord::create_fact(get_hash(index), clock_seconds);
-            keys.insert(record, CommitSequence(1), 2);
+            keys.extend(vec![(record, CommitSequence(1))], 2);
         }
         let kept = (0..6).filter(|index| keys.get_commit_sequence(get_hash(*index)).is_some());
         assert_eq!(Vec::from_iter(kept), [1, 3]);

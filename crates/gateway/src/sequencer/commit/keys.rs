@@ -27,6 +27,7 @@ use crate::sequencer::error::{Result, SequencerError};
 use crate::sequencer::options::Options;
 use crate::sequencer::rows::combine_hashes;
 pub use crate::volume::sequencer_record::KeyRecord;
+use crate::volume::sequencer_record::key_extension::EXTENSION_HASH_PREFIX;
 
 /// A key with this prefix is never chosen for a second write, so any session can fetch its outcome.
 pub const RANDOM_KEY_PREFIX: &str = "random-";
@@ -238,11 +239,16 @@ impl Keys {
         unsequenced: Vec<CommittedKey>,
         last_untagged_sequence: CommitSequence,
     ) -> Arc<Self> {
-        let clock_values = committed.values().map(|key| key.record.clock_seconds);
-        // A stored value may be rounded up.
-        let start_clock_seconds = clock_values.max().unwrap_or(0).saturating_sub(1);
+        let start_clock_seconds = compute_start_clock(committed.values());
         let mut session_keys = SessionKeys::default();
         committed.retain(|_, key| !session_keys.try_insert(&key.record));
+        let expiry_clock_seconds =
+            compute_expiry_clock(start_clock_seconds, options.idempotency_key_retention);
+        let is_expired = |key: &CommittedKey| key.record.clock_seconds < expiry_clock_seconds;
+        let (expired_keys, current_keys): (Vec<_>, Vec<_>) =
+            committed.into_values().partition(is_expired);
+        let committed =
+            BTreeMap::from_iter(current_keys.into_iter().map(|key| (key.record.hash, key)));
         let mut expiry_queue: Vec<_> = committed
             .iter()
             .map(|(hash, key)| (key.record.clock_seconds, *hash))
@@ -267,6 +273,8 @@ impl Keys {
             max_key_count: options.max_idempotency_keys,
             max_expired_key_count: options.max_expired_idempotency_keys,
         });
+        keys.retain_expired(&mut keys.state.lock(), expired_keys);
+        // It sets the gauges.
         keys.remove_expired();
         keys
     }
@@ -536,9 +544,7 @@ impl Keys {
 
     /// Keys with a lower clock value have expired.
     pub fn get_expiry_clock_seconds(&self) -> u64 {
-        // Both the stored and the current value are rounded down.
-        self.get_clock_seconds()
-            .saturating_sub(self.retention.as_secs() + 1)
+        compute_expiry_clock(self.get_clock_seconds(), self.retention)
     }
 
     /// Named keys with a lower clock value are forgotten.
@@ -546,27 +552,31 @@ impl Keys {
         self.state.lock().expired.min_clock_seconds
     }
 
+    fn retain_expired(&self, state: &mut KeyState, keys: Vec<CommittedKey>) {
+        // A fact of an earlier release may have an odd clock value.
+        let fact_fingerprint = compute_fingerprint(FACT_REQUEST);
+        let keys = (keys.into_iter())
+            .filter(|key| key.record.fingerprint != fact_fingerprint)
+            .map(|key| (key.record, key.commit_sequence));
+        (state.expired).extend(keys.collect(), self.max_expired_key_count);
+    }
+
     pub fn remove_expired(&self) {
         let expiry_clock_seconds = self.get_expiry_clock_seconds();
         let mut state = self.state.lock();
         state.pinned.retain(|_, pin| Arc::strong_count(pin) > 1);
-        let (mut pinned_entries, fact_fingerprint) =
-            (Vec::new(), compute_fingerprint(FACT_REQUEST));
+        let (mut pinned_entries, mut expired_keys) = (Vec::new(), Vec::new());
         while let Some(&(clock_seconds, hash)) = state.expiry_queue.front()
             && clock_seconds < expiry_clock_seconds
         {
             state.expiry_queue.pop_front();
             if state.pinned.contains_key(&hash) {
                 pinned_entries.push((clock_seconds, hash));
-            } else if let Some(key) = state.committed.remove(&hash)
-                // A fact of an earlier release may have an odd clock value.
-                && key.record.fingerprint != fact_fingerprint
-            {
-                state
-                    .expired
-                    .insert(key.record, key.commit_sequence, self.max_expired_key_count);
+            } else {
+                expired_keys.extend(state.committed.remove(&hash));
             }
         }
+        self.retain_expired(&mut state, expired_keys);
         for entry in pinned_entries.into_iter().rev() {
             state.expiry_queue.push_front(entry);
         }
@@ -596,6 +606,29 @@ impl Keys {
     pub fn take_unsequenced(&self) -> Vec<CommittedKey> {
         std::mem::take(&mut self.state.lock().unsequenced)
     }
+}
+
+/// At `clock_seconds`, the keys with a lower clock value than the result have expired.
+fn compute_expiry_clock(clock_seconds: u64, retention: Duration) -> u64 {
+    // Both the stored and the current value are rounded down.
+    clock_seconds.saturating_sub(retention.as_secs() + 1)
+}
+
+/// The clock value at which a term with the stored `keys` starts.
+fn compute_start_clock<'a>(keys: impl Iterator<Item = &'a CommittedKey>) -> u64 {
+    let clock_values = keys.map(|key| key.record.clock_seconds);
+    // A stored value may be rounded up.
+    clock_values.max().unwrap_or(0).saturating_sub(1)
+}
+
+/// Removes the extensions of the keys that have expired when a term with these `rows` starts. Such a
+/// key is refused whatever its fingerprint is, and merging them would delay a failover by seconds.
+pub(super) fn remove_expired_extensions(rows: &mut Vec<CommittedKey>, retention: Duration) {
+    let expiry_clock_seconds = compute_expiry_clock(compute_start_clock(rows.iter()), retention);
+    rows.retain(|CommittedKey { record, .. }| {
+        record.clock_seconds >= expiry_clock_seconds
+            || !record.hash.0.starts_with(&EXTENSION_HASH_PREFIX)
+    });
 }
 
 fn create_restore_hash(mut hash: Checksum) -> Checksum {

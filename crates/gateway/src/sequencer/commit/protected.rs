@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray, UInt64Array};
 use arrow::compute::cast;
@@ -16,7 +17,7 @@ use arrow::datatypes::{DataType, UInt64Type};
 use pagelayer_core::{Checksum, CommitSequence};
 use tokio::sync::OnceCell;
 
-use super::keys::{CommittedKey, KeyRecord, Keys};
+use super::keys::{CommittedKey, KeyRecord, Keys, remove_expired_extensions};
 use super::order::CommitGuard;
 use super::session_keys::SESSION_HASH_PREFIX;
 use crate::engine::{
@@ -218,12 +219,14 @@ impl ProtectedTables {
         Ok(())
     }
 
-    /// A key may appear more than once.
+    /// A key may appear more than once. One that is older than `retention` may lack its extension.
     pub async fn read_keys(
         &self,
         connection: &mut dyn EngineConnection,
+        retention: Duration,
     ) -> Result<Vec<CommittedKey>> {
         let mut keys = self.select_keys(connection, "").await?;
+        remove_expired_extensions(&mut keys, retention);
         merge_extensions(&mut keys, |key| (&mut key.record, key.commit_sequence));
         Ok(keys)
     }
