@@ -275,7 +275,9 @@ class Cluster(ProcessGroup):
         self.wait_for_process_state(name, "exited")
 
     def pause_process(self, name: str) -> None:
+        """Waits for the stop: until one thread has taken the signal, the others serve requests."""
         self.signal_process(name, signal.SIGSTOP)
+        wait_until(lambda: self.get_process_state(name) != "running", f"{name} stops", 60, 0.001)
 
     def resume_process(self, name: str) -> None:
         self.signal_process(name, signal.SIGCONT)
