@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -39,26 +40,22 @@ listen http
 """
 
 
-def send_update(address, token):
+def send_update(address, headers):
+    """Returns the reply's body, or `None` if it is lost."""
     connection = http.client.HTTPConnection(address, timeout=120)
     with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
         sql = "UPDATE accounts SET balance = balance + 100"
-        connection.request("POST", "/v1/sql", sql, {"authorization": f"Bearer {token}"})
-        connection.getresponse().read()
+        connection.request("POST", "/v1/sql", sql, headers)
+        return connection.getresponse().read().decode()
 
 
 def is_update_running(cluster):
     return "balance + 100" in cluster.run_cli("--json", "statement", "list").stdout
 
 
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=WrongOutcomeError, reason="nothing shows that a proxy has sent the request"
-)
-
-
-@pytest.mark.parametrize("option", ["option forwardfor", pytest.param("", marks=OPEN_BUG)])
-def test_write_without_a_key_is_applied_at_most_once(start_cluster, option):
-    cluster = start_cluster(**SERVERS_ONLY)
+def run_repeated_update(cluster, option, headers):
+    """Kills the standby that has forwarded the update before it replies. Returns the reply."""
+    headers = {"authorization": f"Bearer {cluster.endpoints.token}", **headers}
     cluster.execute("CREATE TABLE accounts AS SELECT 0 AS balance")
     standby_index, address = 1 - cluster.get_active_gateway_index(), reserve_address()
     addresses = [urlsplit(uri).netloc for uri in cluster.endpoints.http_uris]
@@ -74,7 +71,7 @@ def test_write_without_a_key_is_applied_at_most_once(start_cluster, option):
         # The table's lock delays the write until the standby is paused.
         with cluster.connect_writer(autocommit=False) as connection:
             execute(connection, "DELETE FROM accounts")
-            write = pool.submit(send_update, address, cluster.endpoints.token)
+            write = pool.submit(send_update, address, headers)
             wait_until(lambda: write.done() or is_update_running(cluster), "the write arrives")
             cluster.pause_process(f"gateway-{standby_index}")
             connection.rollback()
@@ -85,5 +82,29 @@ def test_write_without_a_key_is_applied_at_most_once(start_cluster, option):
                 30,
             )
         cluster.kill_process(f"gateway-{standby_index}")
-        write.result()
+        return write.result()
+
+
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=WrongOutcomeError, reason="nothing shows that a proxy has sent the request"
+)
+
+
+def test_write_with_a_key_is_applied_once(start_cluster):
+    cluster = start_cluster(**SERVERS_ONLY)
+    reply = run_repeated_update(cluster, "option forwardfor", {"idempotency-key": "update"})
+    assert json.loads(reply)["is_duplicate"] is True
+    assert cluster.execute("FROM accounts") == [(100,)]
+
+
+def test_write_without_a_key_is_refused(start_cluster):
+    cluster = start_cluster(**SERVERS_ONLY)
+    assert "came through a proxy" in run_repeated_update(cluster, "option forwardfor", {})
+    assert cluster.execute("FROM accounts") == [(0,)]
+
+
+@OPEN_BUG
+def test_write_without_a_key_is_applied_at_most_once(start_cluster):
+    cluster = start_cluster(**SERVERS_ONLY)
+    run_repeated_update(cluster, "", {})
     check_one_of(cluster.execute("FROM accounts"), [(0,)], [(100,)])

@@ -1,5 +1,7 @@
 """`table restore` accepts a snapshot whose keys have expired, also after a gateway's restart."""
 
+import pytest
+
 from harness import wait_until
 from tests.regressions.recover_support import call_gateway
 from tests.test_recovery import stop_gateways
@@ -8,10 +10,14 @@ from tests.test_sessions import fail_over
 RETENTION_OPTION = "--idempotency-key-retention="
 
 
-def test_snapshot_with_an_expired_key_is_restored(start_cluster):
-    cluster = start_cluster(f"--gateway-arg={RETENTION_OPTION}1s")
+@pytest.mark.parametrize(
+    ("key", "options"),
+    [("random-1", []), ("job-1", ["--gateway-arg=--max-expired-idempotency-keys=0"])],
+)
+def test_snapshot_with_an_expired_key_is_restored(start_cluster, key, options):
+    cluster = start_cluster(f"--gateway-arg={RETENTION_OPTION}1s", *options)
     cluster.execute("CREATE TABLE events (id INTEGER)")
-    call_gateway(cluster, "/v1/sql", "INSERT INTO events SELECT 1", {"idempotency-key": "random-1"})
+    call_gateway(cluster, "/v1/sql", "INSERT INTO events SELECT 1", {"idempotency-key": key})
     snapshot_id = cluster.seal()
     # A new term deletes expired keys in its first seals, and then once a minute.
     fail_over(cluster)
