@@ -129,3 +129,15 @@ def test_template_larger_than_the_cache_is_scanned_and_not_filled_again(start_cl
     assert get_metric(cluster, "filled_rows_total") == filled_row_count < ROW_COUNT
     assert check_query(cluster, "SELECT sum(kind) FROM events") == "incremental"
     wait_until(lambda: 0 < get_metric(cluster, "partial_cache_bytes") <= 200_000, "the cache fits")
+
+
+def test_sparse_old_rows_do_not_reject_a_fine_series(cluster):
+    """Each of the first 400,000 rows is a group of its own."""
+    cluster.execute(
+        """CREATE TABLE archived AS SELECT TIMESTAMP '2026-01-01' + to_milliseconds(
+        if(range < 400000, (range - 400000) * 1000, range)) AS time FROM range(3000000)"""
+    )
+    cluster.seal()
+    sql = """SELECT count(*), max(total) FROM (SELECT count(*) AS total FROM archived
+        WHERE time > '2025-12-28 12:34:56' GROUP BY date_trunc('second', time))"""
+    assert check_query(cluster, sql) == "incremental"

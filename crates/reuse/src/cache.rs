@@ -65,6 +65,8 @@ pub(crate) struct Entries {
     pub claims: FxHashMap<Fingerprint, bool>,
     /// Widens the buckets of a table whose rows are not in the order of their times.
     pub extra_bucket_shift: u32,
+    /// The partial rows that earlier scans could have had in addition. Sparse row groups may use them.
+    pub spare_row_count: u64,
     /// The requests that wait for scans, and the leaves at the edges of their windows.
     pin_count: usize,
     pub pinned_leaves: FxHashSet<Fingerprint>,

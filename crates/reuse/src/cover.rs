@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use pagelayer_analysis::{Result, TimeRange, TimeSet, Unsupported};
 
-use crate::cache::{CellCache, Entries};
+use crate::cache::{CellCache, Entries, Entry};
 use crate::partial::{Cell, Partial};
 use crate::rows::{RowSlice, WideRows};
 use crate::tree::{Node, TableVersion};
@@ -120,7 +120,15 @@ impl Search<'_> {
         first_index: usize,
     ) {
         let edges = self.entries.edges.get_mut(&leaf.1.fingerprint);
-        let mut edges = edges.into_iter().flatten().enumerate().skip(first_index);
+        let edges = edges.map_or(&mut [][..], |edges| &mut edges[..]);
+        let has_rows =
+            |edge: &Entry| edge.partial.cells.is_empty() && edge.partial.times.contains(times);
+        if self.is_probe && edges.iter().skip(first_index).any(has_rows) {
+            // No bound has a gap, so the small cells need no visit.
+            let is_needed = |edge: &&mut Entry| !edge.partial.times.intersect(times).is_empty();
+            return (edges.iter_mut().filter(is_needed)).for_each(|edge| edge.used_at = self.now);
+        }
+        let mut edges = edges.iter_mut().enumerate().skip(first_index);
         let Some((index, edge)) = edges.find(|(_, edge)| edge.partial.times.contains(times)) else {
             let bounds = match (times.min > cell.times.min, times.max < cell.times.max) {
                 (true, false) if !self.is_probe => TimeRange::new(times.min, times.min),

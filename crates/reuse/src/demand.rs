@@ -50,6 +50,8 @@ pub struct Demand {
     pub is_incomplete: bool,
     /// The memory of its edges when they were last loaded ahead.
     pub edge_bytes: u64,
+    /// The rows that maintenance has scanned for cells since the last request.
+    pub maintained_row_count: u64,
     failure_count: u32,
     suspension: Option<(String, Instant)>,
 }
@@ -64,6 +66,7 @@ impl Demand {
             preparation: None,
             is_incomplete: false,
             edge_bytes: 0,
+            maintained_row_count: 0,
             failure_count: 0,
             suspension: None,
         }
@@ -77,7 +80,7 @@ impl Demand {
         newest_time: i64,
         (now, wall_time): (Instant, WallTime),
     ) {
-        self.recent_count = self.get_rate(now) + count as f32;
+        (self.recent_count, self.maintained_row_count) = (self.get_rate(now) + count as f32, 0);
         (self.request_count, self.last_request_at) =
             (self.request_count.saturating_add(count), now);
         if times.get_ranges().is_empty() {

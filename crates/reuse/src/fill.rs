@@ -24,6 +24,7 @@ const FIRST_STEP_LEAF_COUNT: usize = 4;
 const MIN_REDUCTION_FACTOR: u64 = 4;
 /// For each leaf. The small row groups at a table's end have few repeated keys.
 const MIN_OUTPUT_ROW_LIMIT: u64 = 16_384;
+const MAX_SPARE_ROW_COUNT: u64 = 2_000_000;
 const MAX_EDGE_ROW_COUNT: usize = 2_000_000;
 const BUCKET_SHIFT_INCREMENT: u32 = 8;
 const MAX_EXTRA_BUCKET_SHIFT: u32 = 3 * BUCKET_SHIFT_INCREMENT;
@@ -60,10 +61,8 @@ impl CellCache {
     ) -> Vec<Claim> {
         let mut entries = self.entries.lock();
         let is_awaited = |is_background_claim: &bool| is_background || !is_background_claim;
-        let step_count = match entries.node_bytes {
-            0 => FIRST_STEP_LEAF_COUNT,
-            _ => MAX_STEP_LEAF_COUNT,
-        };
+        // The steps grow, so that the templates which start a little later miss few shared ones.
+        let step_count = (FIRST_STEP_LEAF_COUNT + 2 * entries.nodes.len()).min(MAX_STEP_LEAF_COUNT);
         let claim_count = entries
             .claims
             .values()
@@ -210,14 +209,22 @@ impl FillOutput {
             .sum()
     }
 
-    /// A larger output is not worth keeping.
-    pub fn get_max_row_count(&self) -> usize {
+    /// The partial rows that are worth keeping for its row groups alone.
+    fn get_row_limit(&self) -> u64 {
         let get_limit = |claim: &Claim| {
             (claim.gap.leaf.row_count / MIN_REDUCTION_FACTOR).max(MIN_OUTPUT_ROW_LIMIT)
         };
+        self.claims.iter().map(get_limit).sum()
+    }
+
+    /// A larger output is not worth keeping.
+    pub fn get_max_row_count(&self) -> usize {
         match self.edge_times {
             Some(_) => MAX_EDGE_ROW_COUNT,
-            None => self.claims.iter().map(get_limit).sum::<u64>() as usize,
+            None => {
+                (self.get_row_limit() + self.claims[0].cells.entries.lock().spare_row_count)
+                    as usize
+            }
         }
     }
 
@@ -287,7 +294,15 @@ impl FillOutput {
         }
         match self.edge_times {
             Some(_) => Ok(()),
-            None => cells.merge_parents(tree, row_groups, now),
+            None => {
+                let mut entries = cells.entries.lock();
+                let spare_count =
+                    entries.spare_row_count + self.count_stored_rows() / MIN_REDUCTION_FACTOR;
+                entries.spare_row_count =
+                    (spare_count.saturating_sub(batch.num_rows() as u64)).min(MAX_SPARE_ROW_COUNT);
+                drop(entries);
+                cells.merge_parents(tree, row_groups, now)
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use pagelayer_analysis::{Result, TimeSet, Unsupported, get_partitioned_name};
 use pagelayer_duckdb_format::Catalog;
 use pagelayer_engine_protocol::types::TableName;
-use pagelayer_reuse::{Claim, Prediction, Preparation, Template};
+use pagelayer_reuse::{Claim, Prediction, Preparation, TableVersion, Template};
 use rustc_hash::FxHashMap;
 
 use super::filling::{Filler, Target};
@@ -22,6 +22,10 @@ pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(12);
 const EDGE_DURATION: Duration = INTERIOR_DURATION.saturating_add(RENEWAL_INTERVAL);
 /// An edge is freed if it was unused for this long when its template was prepared.
 const PASSED_EDGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Between two requests, maintenance may scan the windows this often, and some rows more. It stops
+/// if updates keep undoing its work.
+const MAX_WINDOW_SCAN_COUNT: u64 = 3;
+const FREE_ROW_COUNT: u64 = 16 << 20;
 
 /// The stored tables of each table, by schema and name.
 pub type StoredTables = FxHashMap<(String, String), Vec<String>>;
@@ -102,6 +106,16 @@ impl Job {
         let tables = (filler.trees)
             .list_versions(snapshot, &names, &key.query, times.get_hull())
             .await?;
+        let scanned_row_count = template.demand.lock().maintained_row_count;
+        let min_row_count =
+            scanned_row_count.saturating_sub(FREE_ROW_COUNT) / MAX_WINDOW_SCAN_COUNT;
+        let count_rows =
+            |table: &TableVersion| table.tree.count_rows(times.get_hull(), min_row_count);
+        if tables.iter().map(count_rows).sum::<u64>() < min_row_count {
+            return Err(Unsupported(
+                "changes undo its cells faster than it is requested".to_owned(),
+            ));
+        }
         Ok(Self {
             target: Arc::new(Target {
                 snapshot: snapshot.clone(),
@@ -141,7 +155,11 @@ impl Job {
         {
             return Vec::new();
         }
-        template.cells.claim_gaps(tables, gaps, is_background)
+        let claims = template.cells.claim_gaps(tables, gaps, is_background);
+        let leaves = claims.iter().filter(|claim| !claim.gap.is_edge());
+        template.demand.lock().maintained_row_count +=
+            leaves.map(|claim| claim.gap.get_row_count()).sum::<u64>();
+        claims
     }
 
     fn build_interiors(&self) -> Result<()> {

@@ -176,6 +176,10 @@ impl Maintainer {
         }
         metrics::gauge!("pagelayer_query_maintained_templates").set(maintained_count);
         metrics::gauge!("pagelayer_query_fill_pending_templates").set(pending_count);
+        let edge_bytes = templates
+            .iter()
+            .map(|template| template.cells.get_edge_bytes());
+        metrics::gauge!("pagelayer_query_edge_bytes").set(edge_bytes.sum::<u64>() as f64);
         self.filler.enforce_capacity();
         self.list_groups(templates, |demand| is_due(demand, latest_id, now))
     }

@@ -15,6 +15,9 @@ use crate::statements::get_current_instant;
 
 /// The other panels of a dashboard arrive meanwhile.
 const BATCHING_DELAY: Duration = Duration::from_millis(1);
+/// A request with more gaps waits for its turn, but not for long: another template can be costly.
+const MAX_UNORDERED_GAP_COUNT: usize = 8;
+const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The templates that one request scans for.
 const MAX_TARGET_COUNT: usize = 32;
 /// A request stops after this many scans of each row group in its window, because eviction undoes them.
@@ -25,6 +28,15 @@ const MAX_EDGE_SCAN_ROW_COUNT: u64 = 64 << 20;
 struct Waiter {
     target: Arc<Target>,
     window: TimeSet,
+    /// Shared by the waiters that can share scans. Held during a large one, so that they advance together.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+fn can_share_scans(left: &Target, right: &Target) -> bool {
+    let (left_key, right_key) = (&left.template.key, &right.template.key);
+    left.snapshot.id == right.snapshot.id
+        && left_key.table == right_key.table
+        && left_key.settings == right_key.settings
 }
 
 #[derive(Default)]
@@ -46,17 +58,14 @@ impl WaitingRequests {
         };
         check_suspension()?;
         let _pin = template.cells.pin_entries();
-        let waiter = Arc::new(Waiter {
-            target: target.clone(),
-            window: window.clone(),
-        });
-        self.add_waiter(&waiter);
+        let waiter = self.add_waiter(target, window);
         tokio::time::sleep(BATCHING_DELAY).await;
         let row_count: u64 = (tables.iter())
             .map(|table| table.tree.count_rows(window.get_hull(), u64::MAX))
             .sum();
         let mut row_budget = MAX_SCAN_COUNT * row_count + MAX_EDGE_SCAN_ROW_COUNT;
         let was_incomplete = template.demand.lock().is_incomplete;
+        let mut turn = None;
         loop {
             let mut claim_end = pin!(template.cells.claim_end.notified());
             claim_end.as_mut().enable();
@@ -69,8 +78,19 @@ impl WaitingRequests {
             }
             check_suspension()?;
             template.demand.lock().is_incomplete |= !cover.gaps.iter().all(Gap::is_edge);
+            let leaf_count = cover.gaps.iter().filter(|gap| !gap.is_edge()).count();
+            let turn_guard = turn.take();
+            if turn_guard.is_none()
+                && leaf_count > MAX_UNORDERED_GAP_COUNT
+                && template.cells.has_partials()
+            {
+                // The scans of others fill gaps meanwhile.
+                turn = Some(tokio::time::timeout(TURN_TIMEOUT, waiter.turn.lock()).await);
+                continue;
+            }
             let claims = template.cells.claim_gaps(tables, cover.gaps, false);
             if claims.is_empty() {
+                drop(turn_guard);
                 // Without any claim, a scan has just ended.
                 if template.cells.has_foreground_claims() {
                     claim_end.await;
@@ -100,10 +120,18 @@ impl WaitingRequests {
         }
     }
 
-    fn add_waiter(&self, waiter: &Arc<Waiter>) {
+    fn add_waiter(&self, target: &Arc<Target>, window: &TimeSet) -> Arc<Waiter> {
         let mut waiters = self.0.lock();
         waiters.retain(|waiter| waiter.strong_count() > 0);
-        waiters.push(Arc::downgrade(waiter));
+        let peer = (waiters.iter().filter_map(Weak::upgrade))
+            .find(|other| can_share_scans(target, &other.target));
+        let waiter = Arc::new(Waiter {
+            target: target.clone(),
+            window: window.clone(),
+            turn: peer.map_or_else(Arc::default, |peer| peer.turn.clone()),
+        });
+        waiters.push(Arc::downgrade(&waiter));
+        waiter
     }
 
     /// Returns `target` and `claims` first, and then what other requests lack in the same row groups.
@@ -112,7 +140,7 @@ impl WaitingRequests {
         target: &Arc<Target>,
         claims: Vec<Claim>,
     ) -> (Vec<Arc<Target>>, Vec<Vec<Claim>>) {
-        let (key, now) = (&target.template.key, get_current_instant());
+        let now = get_current_instant();
         let get_position = |target: &Target, gap: &Gap| {
             (target.tables[gap.table_index].table.clone(), gap.row_group)
         };
@@ -124,12 +152,12 @@ impl WaitingRequests {
         for Waiter {
             target: other,
             window,
+            ..
         } in waiters.iter().map(|waiter| &**waiter)
         {
             let template = &other.template;
             if targets.len() < MAX_TARGET_COUNT
-                && other.snapshot.id == target.snapshot.id
-                && (&template.key.table, &template.key.settings) == (&key.table, &key.settings)
+                && can_share_scans(target, other)
                 && !targets
                     .iter()
                     .any(|target| Arc::ptr_eq(&target.template, template))
