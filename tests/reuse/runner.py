@@ -14,6 +14,7 @@ from tests.reuse.clients import SESSION_CLASSES, HttpSession
 from tests.reuse.data import OFFSET_CHANGES, Data
 from tests.reuse.queries import CLOCK, Generator
 from tests.reuse.results import Reference, Result
+from tests.reuse.short_queries import create_short_query
 
 CLUSTER_ARGUMENTS = [
     "--gateway-arg=--vacuum-percent=0",
@@ -23,8 +24,15 @@ CLUSTER_ARGUMENTS = [
 ]
 # HTTP takes the least CPU time.
 PROTOCOL_WEIGHTS = [4, 1, 1]
-METRICS = ["reuse_failures", "forwarded", "copied_partial_bytes"]
+METRICS = [
+    "reuse_failures",
+    "forwarded",
+    "copied_partial_bytes",
+    "short_scans",
+    "short_scan_failures",
+]
 PANEL_COUNT = 24
+PANEL_QUERIES_PER_SHORT_QUERY = 5
 OPEN_SNAPSHOT_COUNT = 4
 LIMITED_TABLES = ["main.events", "main.partitioned", "main.selected", "main.combined", "archive.*"]
 DENIED_TABLES = ["carriers", "depots", "customers", "routes", "notes", "tariffs", "zones"]
@@ -90,8 +98,11 @@ class Run:
         self.recent_requests.append((self.generator.create_query(panel), panel.settings_index))
         return self.recent_requests[-1]
 
-    def check_query(self, snapshot_id):
-        query, settings_index = self.choose_request()
+    def check_query(self, snapshot_id, is_short=False):
+        if is_short:
+            query, settings_index = create_short_query(self.generator), self.random.randrange(2)
+        else:
+            query, settings_index = self.choose_request()
         (session_class,) = self.random.choices(SESSION_CLASSES, PROTOCOL_WEIGHTS)
         if "Calendar" in self.settings[settings_index]:
             # The PostgreSQL port accepts only the Gregorian calendar.
@@ -124,6 +135,9 @@ class Run:
                 f"  {actual.execution}, {session_class.__name__}, snapshot "
                 f"{snapshot_id}, {session.settings}, {parameters}\n  {query.sql}"
             )
+        if is_short:
+            self.counts["short_queries"] += 1
+            return
         kind, _, reason = actual.execution.partition(": ")
         self.counts.update(["queries", kind, session_class.__name__])
         self.counts.update(old_snapshot=int(is_old), limited_token=int(bool(token)))
@@ -141,9 +155,11 @@ class Run:
             self.apply_changes(names if round_index else [])
             self.replace_panels()
             old_snapshot_id = random.choice(list(self.references))
-            for _ in range(query_count):
-                is_old = random.random() < 0.1
-                self.check_query(old_snapshot_id if is_old else self.snapshot_ids[-1])
+            for index in range(query_count):
+                snapshot_id = old_snapshot_id if random.random() < 0.1 else self.snapshot_ids[-1]
+                self.check_query(snapshot_id)
+                if index % PANEL_QUERIES_PER_SHORT_QUERY == 0:
+                    self.check_query(snapshot_id, is_short=True)
                 if len(self.differences) >= max_difference_count:
                     return
 

@@ -8,4 +8,5 @@ def test_generated_queries_match_duckdb():
     assert not differences, differences[0]
     assert counts["incremental"] + counts["cached"] > counts["queries"] / 2, reasons
     assert counts["incremental"] > counts["cached"] > 0
-    assert counts["reuse_failures"] == 0, reasons
+    assert counts["reuse_failures"] == counts["short_scan_failures"] == 0, reasons
+    assert counts["short_scans"] > counts["short_queries"] / 2

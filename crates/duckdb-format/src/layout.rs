@@ -16,6 +16,9 @@ use crate::row_groups::{RowGroup, RowGroupReader, skip_deletions};
 use crate::segments::read_column_data;
 use crate::statistics::Bounds;
 
+/// The number of adjacent row groups that a search by bounds can skip at once.
+const RUN_LENGTH: usize = 256;
+
 /// Some columns of a table in one snapshot.
 #[derive(Clone, Debug)]
 pub struct TableLayout {
@@ -46,6 +49,23 @@ impl TableLayout {
             list: list.clone(),
             columns,
         }
+    }
+
+    /// Returns the indexes of the row groups for which `matches(index in columns, bounds)` holds for
+    /// every column. If it holds for some bounds, it must for all wider ones and for `None`.
+    pub fn find_row_groups(
+        &self,
+        matches: impl Fn(usize, Option<Bounds>) -> bool + Copy,
+    ) -> impl Iterator<Item = usize> {
+        let columns = || self.columns.iter().enumerate();
+        (0..self.row_groups.len().div_ceil(RUN_LENGTH))
+            .filter(move |run| {
+                columns().all(|(index, column)| matches(index, column.run_bounds[*run]))
+            })
+            .flat_map(|run| run * RUN_LENGTH..self.row_groups.len().min((run + 1) * RUN_LENGTH))
+            .filter(move |chunk| {
+                columns().all(|(index, column)| matches(index, column.chunks[*chunk].bounds))
+            })
     }
 
     /// Identifies what a scan of these columns returns.
@@ -213,6 +233,8 @@ pub struct ColumnLayout {
     pub digest: Fingerprint,
     /// One for each row group.
     pub chunks: Vec<ColumnChunk>,
+    /// One for each `RUN_LENGTH` of `chunks`.
+    run_bounds: Vec<Option<Bounds>>,
     definition_digest: Fingerprint,
     list: Weak<RowGroupList>,
     inputs: Inputs,
@@ -248,11 +270,21 @@ impl ColumnLayout {
         let fingerprints = chunks.iter().map(|chunk| chunk.fingerprint);
         Ok(Arc::new(Self {
             digest: Fingerprint::combine(fingerprints.chain([definition.digest])),
+            run_bounds: Vec::from_iter(
+                chunks
+                    .chunks(RUN_LENGTH)
+                    .map(|run| merge_bounds(run.iter().map(|chunk| chunk.bounds))),
+            ),
             chunks,
             definition_digest: definition.digest,
             list: Arc::downgrade(list),
             inputs,
         }))
+    }
+
+    /// The bounds of all row groups together.
+    pub fn get_bounds(&self) -> Option<Bounds> {
+        merge_bounds(self.run_bounds.iter().copied())
     }
 
     /// The blocks that hold the selected row groups' values, with repetitions.
@@ -269,6 +301,10 @@ impl ColumnLayout {
     pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&self.chunks[..]) + self.inputs.get_memory_bytes()
     }
+}
+
+fn merge_bounds(mut parts: impl Iterator<Item = Option<Bounds>>) -> Option<Bounds> {
+    parts.try_fold(Bounds::EMPTY, |bounds, part| Some(bounds.merge(part?)))
 }
 
 fn read_chunk(
@@ -295,14 +331,10 @@ fn read_chunk(
     }
     Ok(ColumnChunk {
         fingerprint: Fingerprint::compute(content),
-        bounds: (segments.iter())
-            .try_fold(Bounds::EMPTY, |bounds, segment| {
-                Some(bounds.merge(segment.bounds?))
-            })
-            .filter(|_| {
-                segments
-                    .first()
-                    .is_some_and(|segment| segment.stream_index == 0)
-            }),
+        bounds: merge_bounds(segments.iter().map(|segment| segment.bounds)).filter(|_| {
+            segments
+                .first()
+                .is_some_and(|segment| segment.stream_index == 0)
+        }),
     })
 }

@@ -65,6 +65,7 @@ impl Database {
                     self.planner.cache.remove_snapshot(snapshot_id);
                 }
                 self.planner.cache.record_size();
+                self.planner.remove_idle_slices();
             }
         };
         let warmer = Warmer::new(self.planner.clone(), self.options.warm_up_time);

@@ -23,7 +23,6 @@ mod scans;
 mod service;
 mod session;
 mod sharing;
-#[allow(dead_code)]
 mod slices;
 mod snapshot;
 mod stages;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use pagelayer_core::SnapshotId;
 use pagelayer_frontend::{RequestError, Result};
 use parking_lot::Mutex;
@@ -113,14 +113,17 @@ impl Warmer {
             let instance = tokio::join!(open_engine, snapshot.get_catalog()).0?;
             self.is_opening.store(false, Ordering::Relaxed);
             if !self.warm_up_time.is_zero() && !planner.executor.admission.is_overloaded() {
-                let queries = self.run_queries(snapshot, readiness);
+                let queries = join(
+                    planner.prepare_short_scans(snapshot),
+                    self.run_queries(snapshot, readiness),
+                );
                 let lower_priority = instance
                     .as_ref()
                     .map(|instance| instance.run_in_background(readiness.cancelled()));
                 tokio::select! {
                     biased;
                     () = async { OptionFuture::from(lower_priority).await; std::future::pending().await } => {}
-                    () = queries => {}
+                    _ = queries => {}
                 }
             }
             Ok(())

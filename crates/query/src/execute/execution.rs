@@ -32,6 +32,8 @@ pub struct Output {
     pub remainder: Option<Execution>,
     /// `None` unless the statement is a query.
     pub report: Option<ExecutionReport>,
+    /// It is a short scan whose next window or key is prepared for each snapshot, without a warm-up.
+    pub is_prepared: bool,
 }
 
 impl Output {

@@ -74,10 +74,19 @@ impl Variant {
 struct Template {
     score: Score,
     last_duration: Duration,
+    is_prepared: bool,
     table_name: Arc<str>,
     newest_query: Query,
     /// The queries whose results are cached.
     variants: BTreeMap<Arc<QueryKey>, Variant>,
+}
+
+impl Template {
+    /// A prepared short scan is warmed only for its result, so only if its text recurs.
+    fn should_warm_newest(&self) -> bool {
+        let is_repeated = |variant: &Variant| variant.repeat_count > 0 || self.variants.len() == 1;
+        !self.is_prepared || (self.variants.get(&self.newest_query.key)).is_some_and(is_repeated)
+    }
 }
 
 #[derive(Default)]
@@ -112,6 +121,7 @@ impl FrequentQueries {
             .or_insert_with(|| Template {
                 score: Score(0.0, now),
                 last_duration: Duration::ZERO,
+                is_prepared: false,
                 table_name: guess_table_name(&query.key.sql).into(),
                 newest_query: query.clone(),
                 variants: BTreeMap::new(),
@@ -148,9 +158,9 @@ impl FrequentQueries {
         self.0.lock().remove(&template_hash);
     }
 
-    pub fn record_duration(&self, template_hash: u64, duration: Duration) {
+    pub fn record_execution(&self, template_hash: u64, duration: Duration, is_prepared: bool) {
         if let Some(template) = self.0.lock().get_mut(&template_hash) {
-            template.last_duration = duration;
+            (template.last_duration, template.is_prepared) = (duration, is_prepared);
         }
     }
 
@@ -168,9 +178,8 @@ impl FrequentQueries {
                 })
                 .map(|variant| (variant.get_score(now), &variant.query))
                 .filter(|(score, _)| *score > MIN_SCORE);
-            for (score, query) in
-                variants.chain([(template.score.get_value(now), &template.newest_query)])
-            {
+            let newest = (template.score.get_value(now), &template.newest_query);
+            for (score, query) in variants.chain(template.should_warm_newest().then_some(newest)) {
                 queries.push((score, template.table_name.clone(), query.clone()));
             }
         }
@@ -241,7 +250,7 @@ mod tests {
         use_query(&queries, 1, "query").await;
         for (duration, expected_count) in [(SECOND / 100, 1), (4 * SECOND, 0), (SECOND / 100, 1)] {
             use_query(&queries, 2, "query").await;
-            queries.record_duration(0, duration);
+            queries.record_execution(0, duration, false);
             assert_eq!(queries.list_queries().len(), expected_count);
         }
     }

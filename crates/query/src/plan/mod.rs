@@ -10,6 +10,7 @@ mod constants;
 mod frequent;
 mod gate;
 mod joined_tables;
+mod short_scans;
 mod strategy;
 mod unique_keys;
 
@@ -68,6 +69,19 @@ impl Planner {
             cells,
             gate: Gate::default(),
         }
+    }
+
+    pub async fn prepare_short_scans(&self, snapshot: &Arc<Snapshot>) {
+        (self
+            .reuse
+            .short_scans
+            .prepare_snapshot(snapshot, &self.cache))
+        .await;
+    }
+
+    /// Call it regularly.
+    pub fn remove_idle_slices(&self) {
+        self.reuse.short_scans.remove_idle_slices();
     }
 
     /// The caller has checked the lease.
@@ -298,7 +312,7 @@ impl Planner {
             ExecutionKind::Cached => queries.record_use(snapshot.id, query, is_cached),
             ExecutionKind::Full => {
                 queries.record_use(snapshot.id, query, is_cached);
-                queries.record_duration(template_hash, started_at.elapsed());
+                queries.record_execution(template_hash, started_at.elapsed(), output.is_prepared);
             }
         }
     }

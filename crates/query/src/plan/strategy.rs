@@ -11,12 +11,13 @@ use futures::future::join_all;
 use pagelayer_analysis::{Decomposition, FactScan, TableStatistics, Unsupported};
 use pagelayer_duckdb_format::Fingerprint;
 use pagelayer_engine_protocol::frame::Rows;
-use pagelayer_engine_protocol::reader::{GeneratedOutput, format_input_table};
+use pagelayer_engine_protocol::reader::{Determinism, GeneratedOutput, format_input_table};
 use pagelayer_engine_protocol::types::TableName;
 use pagelayer_frontend::{ExecutionKind, RequestError};
 
 use super::analyser::Analysis;
 use super::joined_tables::JoinedTables;
+use super::short_scans::{ScanCost, ShortScanRequest, ShortScans, is_row_query};
 use crate::admission::Slot;
 use crate::cache::{ResultCache, is_small_enough};
 use crate::cells::{CellRequest, Cells, get_layout};
@@ -64,6 +65,7 @@ fn refuse_after_error(error: RequestError) -> Failure {
 }
 
 pub struct Reuse {
+    pub short_scans: ShortScans,
     executor: Arc<Executor>,
     cells: Arc<Cells>,
     joined_tables: JoinedTables,
@@ -72,6 +74,7 @@ pub struct Reuse {
 impl Reuse {
     pub fn new(executor: Arc<Executor>, cells: Arc<Cells>, options: &Options) -> Self {
         Self {
+            short_scans: ShortScans::new(executor.clone()),
             executor,
             cells,
             joined_tables: JoinedTables::new(options.get_joined_table_bytes()),
@@ -85,6 +88,15 @@ impl Reuse {
         analysis: &Analysis,
         results: &ResultCache,
     ) -> Result<Output> {
+        // Its scan takes less time than the fingerprints of a result's key can.
+        let is_row_query = is_row_query(&analysis.plan);
+        if is_row_query
+            && let Some(output) = self
+                .try_short_scan(subject, analysis, results, ScanCost::Normal)
+                .await?
+        {
+            return Ok(output);
+        }
         let sql = analysis.plan.to_sql()?;
         subject.result_key = compute_result_key(subject.snapshot, analysis, &sql).await;
         if let Some(rows) = (subject.result_key).and_then(|key| results.get_by_content(&key)) {
@@ -99,12 +111,14 @@ impl Reuse {
             is_stable: self.cells.is_dimension_stable(name),
         };
         let mut scan_sql = analysis.has_converted_bounds.then_some(sql);
+        let mut scan_cost = ScanCost::Normal;
         let reason = match analysis.plan.decompose(&get_statistics) {
             Ok(decomposition) => match self.merge_cells(subject, analysis, &decomposition).await {
                 Err(Failure::Refusal(reason)) => {
                     if (decomposition.scans.iter()).any(|scan| scan.query.groups_by_minute()) {
                         let scans = Vec::from_iter(decomposition.scans.iter().map(list_full_scans));
                         scan_sql = Some(decomposition.to_sql(&scans)?);
+                        scan_cost = ScanCost::TimeZoneFunctions;
                     }
                     reason
                 }
@@ -112,6 +126,13 @@ impl Reuse {
             },
             Err(reason) => reason,
         };
+        if !is_row_query
+            && let Some(output) = self
+                .try_short_scan(subject, analysis, results, scan_cost)
+                .await?
+        {
+            return Ok(output.with_report(ExecutionKind::Full, Some(reason.0.into())));
+        }
         let Some(sql) = scan_sql else {
             return Err(reason.into());
         };
@@ -124,6 +145,50 @@ impl Reuse {
             return Err(Unsupported("the result is too large for reuse".to_owned()).into());
         }
         Ok((execution.into_output(rows)).with_report(ExecutionKind::Full, Some(reason.0.into())))
+    }
+
+    /// The output has the report of a query without an aggregation.
+    async fn try_short_scan(
+        &self,
+        subject: &mut Subject<'_>,
+        analysis: &Analysis,
+        results: &ResultCache,
+        cost: ScanCost,
+    ) -> Result<Option<Output>> {
+        let slot = self.take_slot(subject).await?;
+        if subject.slot.insert(slot).is_bulk {
+            return Ok(None);
+        }
+        let request = ShortScanRequest {
+            query: subject.query,
+            analysis,
+            cost,
+            is_client: subject.requester.is_client(),
+        };
+        let answer = self
+            .short_scans
+            .try_short_scan(subject.snapshot, request, results);
+        let Ok(answer) = Box::pin(answer)
+            .await
+            .inspect_err(|reason| tracing::debug!(%reason, "no short scan"))
+        else {
+            return Ok(None);
+        };
+        if analysis.determinism != Determinism::Deterministic {
+            // The key has the time of this request.
+            subject.result_key = None;
+        }
+        let output = Output {
+            is_prepared: answer.is_prepared,
+            ..Output::from_rows(Some(answer.rows))
+        };
+        Ok(Some(match answer.is_cached {
+            true => output.with_report(ExecutionKind::Cached, None),
+            false => output.with_report(
+                ExecutionKind::Full,
+                Some("the query has no aggregation".into()),
+            ),
+        }))
     }
 
     async fn merge_cells(

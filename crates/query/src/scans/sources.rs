@@ -87,7 +87,7 @@ impl<'a> LazySlice<'a> {
         let mut state = self.state.lock().await;
         match &*state {
             SliceState::Refused => return None,
-            SliceState::Open(slice) if slice.is_attached_to(worker) => return Some(slice.clone()),
+            SliceState::Open(slice) if slice.is_usable(worker) => return Some(slice.clone()),
             _ => {}
         }
         let snapshot = &self.tasks[0].snapshot;

@@ -4,6 +4,8 @@
 //! - Every slice that a worker has attached is detached after its last handle is dropped, also if
 //!   its caller was cancelled.
 
+mod cache;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -14,6 +16,7 @@ use pagelayer_engine_protocol::types::TableName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+pub use self::cache::SliceCache;
 use crate::engines::{Instance, Settings};
 pub use crate::snapshot::SliceTable;
 use crate::snapshot::{MountedSlice, Snapshot, format_slice_table};
@@ -134,9 +137,15 @@ impl AttachedSlice {
         TableName::new(&self.0.catalog_name, Slice::SCHEMA_NAME, &name)
     }
 
-    /// False for the process that has replaced its worker.
-    pub fn is_attached_to(&self, worker: &Arc<Instance>) -> bool {
-        std::ptr::eq(self.0.worker.as_ptr(), Arc::as_ptr(worker))
+    /// False once its snapshot is known to have lost its lease.
+    fn has_lease(&self) -> bool {
+        (self.0.resources.as_ref())
+            .is_some_and(|(_, snapshot, _)| snapshot.get_lease_error().is_none())
+    }
+
+    /// False also for the process that has replaced its worker.
+    pub fn is_usable(&self, worker: &Arc<Instance>) -> bool {
+        std::ptr::eq(self.0.worker.as_ptr(), Arc::as_ptr(worker)) && self.has_lease()
     }
 }
 

@@ -43,6 +43,20 @@ pub fn format_slice_table(index: usize) -> String {
 }
 
 impl Snapshot {
+    /// Whether [`SliceTable::keeps_index`] keeps an index of `column`.
+    pub async fn has_key_index(&self, name: &TableName, column: &str) -> Result<bool> {
+        let Some(table) = self
+            .get_catalog()
+            .await?
+            .find_table(&name.schema, &name.name)
+            .cloned()
+        else {
+            return Ok(false);
+        };
+        let keys = self.layout.list_indexed_keys(table).await?;
+        Ok(keys.iter().any(|key| key.eq_ignore_ascii_case(column)))
+    }
+
     pub async fn mount_slice(self: &Arc<Self>, tables: Vec<SliceTable>) -> Result<MountedSlice> {
         if let Some(error) = self.slice_refusal.get() {
             return Err(error.clone());

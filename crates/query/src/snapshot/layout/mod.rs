@@ -87,6 +87,8 @@ pub struct SnapshotLayout {
     changes: Mutex<BTreeMap<SnapshotId, Arc<Mutex<ChangeListing>>>>,
     /// By table digest.
     summaries: Mutex<BTreeMap<Fingerprint, Arc<TableSummary>>>,
+    /// By table digest.
+    indexed_keys: Mutex<BTreeMap<Fingerprint, Arc<[String]>>>,
     last_failure: Mutex<Option<(Instant, FormatError)>>,
 }
 
@@ -101,6 +103,7 @@ impl SnapshotLayout {
             locks: Mutex::default(),
             changes: Mutex::default(),
             summaries: Mutex::default(),
+            indexed_keys: Mutex::default(),
             last_failure: Mutex::default(),
         })
     }
@@ -129,6 +132,19 @@ impl SnapshotLayout {
             Ok(summary)
         };
         self.run_blocking(None, read).await
+    }
+
+    pub async fn list_indexed_keys(self: &Arc<Self>, table: Arc<Table>) -> Result<Arc<[String]>> {
+        let digest = table.digest;
+        if let Some(keys) = self.indexed_keys.lock().get(&digest) {
+            return Ok(keys.clone());
+        }
+        let keys = Arc::<[_]>::from(
+            self.read_source(move |source| table.list_indexed_keys(source))
+                .await?,
+        );
+        self.indexed_keys.lock().insert(digest, keys.clone());
+        Ok(keys)
     }
 
     pub async fn get_table_layout(
