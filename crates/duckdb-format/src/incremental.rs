@@ -5,11 +5,14 @@
 //! proves nothing: it recurs with other data.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use crate::blocks::{BlockSource, ChecksumSource, Pointer};
+use crate::blocks::{BlockSource, ChecksumSource};
 use crate::error::Result;
 use crate::fingerprint::Fingerprint;
 
@@ -159,71 +162,113 @@ impl ChecksumSource for TrackedSource<'_> {
     }
 }
 
-/// What a list of values was computed from: for each, a pointer and a row count, and its blocks.
+/// A pointer and a row count.
+type Key<P> = (P, u64);
+
+/// The values of some adjacent row groups, and what they were computed from.
 #[derive(Debug)]
-pub struct Inputs<P = Pointer> {
-    keys: Vec<(P, u64)>,
+pub struct Run<P, T> {
+    pub keys: Vec<Key<P>>,
+    pub values: Arc<[T]>,
     pub dependencies: Dependencies,
 }
 
-impl<P: Copy + Eq + std::hash::Hash> Inputs<P> {
-    /// Returns `compute_value` of each key. `previous` has the inputs of another snapshot, a
-    /// function that returns its values by index, and the blocks that differ from it.
-    pub fn compute_values<T>(
+impl<P: Copy + Eq + Hash, T: Copy> Run<P, T> {
+    /// Returns `compute_value` of each key, in the runs of `key_runs`. `previous` has the runs of
+    /// another snapshot, and the blocks that differ from it. The result shares the unchanged ones.
+    pub fn compute_runs(
         source: &dyn ChecksumSource,
-        keys: Vec<(P, u64)>,
-        previous: Option<(&Self, impl Fn(usize) -> T, &ChangedBlocks)>,
+        key_runs: impl IntoIterator<Item = Vec<Key<P>>>,
+        previous: Option<(&[Arc<Self>], &ChangedBlocks)>,
         compute_value: impl Fn(&dyn ChecksumSource, P, u64) -> Result<T>,
-    ) -> Result<(Self, Vec<T>)> {
-        let (mut old_indexes, mut new_indexes) = (FxHashMap::default(), Vec::new());
-        if let Some((old, _, changed)) = &previous {
-            old_indexes.extend(old.keys.iter().copied().zip(0..));
-            for index in old.dependencies.list_stale_indexes(source, changed) {
-                old_indexes.remove(&old.keys[index as usize]);
+    ) -> Result<Vec<Arc<Self>>> {
+        let old_runs = previous.map_or(&[][..], |(runs, _)| runs);
+        let list_stale = |old: &Self| {
+            previous.map_or(Vec::new(), |(_, changed)| {
+                old.dependencies.list_stale_indexes(source, changed)
+            })
+        };
+        // Each is an old run, or the keys of a new one.
+        let runs = Vec::from_iter(key_runs.into_iter().enumerate().map(|(index, keys)| {
+            (old_runs
+                .get(index)
+                .filter(|old| old.keys == keys && list_stale(old).is_empty()))
+            .ok_or(keys)
+        }));
+        // A vacuum moves row groups to other runs.
+        let mut old_positions = FxHashMap::default();
+        for (run_index, old) in old_runs.iter().enumerate() {
+            if !matches!(runs.get(run_index), Some(Ok(_))) {
+                old_positions.extend(
+                    (old.keys.iter().zip(0..)).map(|(key, index)| (*key, (run_index, index))),
+                );
+                for index in list_stale(old) {
+                    old_positions.remove(&old.keys[index as usize]);
+                }
             }
-            new_indexes = vec![None; old.keys.len()];
         }
+        let create_run = |run: Result<&Arc<Self>, _>| match run {
+            Ok(old) => Ok(old.clone()),
+            Err(keys) => {
+                Self::compute_run(source, keys, old_runs, &mut old_positions, &compute_value)
+                    .map(Arc::new)
+            }
+        };
+        runs.into_iter().map(create_run).collect()
+    }
+
+    /// `old_positions` has the run and the index, in `old_runs`, of each value that can be kept.
+    fn compute_run(
+        source: &dyn ChecksumSource,
+        keys: Vec<Key<P>>,
+        old_runs: &[Arc<Self>],
+        old_positions: &mut FxHashMap<Key<P>, (usize, usize)>,
+        compute_value: impl Fn(&dyn ChecksumSource, P, u64) -> Result<T>,
+    ) -> Result<Self> {
         let (mut source, mut values) = (TrackedSource::new(source), Vec::with_capacity(keys.len()));
+        // For each old run, the new index of each value that is kept.
+        let mut new_indexes = BTreeMap::new();
         for (key, index) in keys.iter().zip(0..) {
-            if let (Some(old_index), Some((_, get_value, _))) = (old_indexes.remove(key), &previous)
-            {
-                values.push(get_value(old_index));
-                new_indexes[old_index] = Some(index);
+            if let Some((run_index, old_index)) = old_positions.remove(key) {
+                let old = &old_runs[run_index];
+                values.push(old.values[old_index]);
+                new_indexes
+                    .entry(run_index)
+                    .or_insert_with(|| vec![None; old.keys.len()])[old_index] = Some(index);
             } else {
                 source.value_index = index;
                 values.push(compute_value(&source, key.0, key.1)?);
             }
         }
-        if let Some((
-            Self {
-                dependencies: old, ..
-            },
-            ..,
-        )) = previous
-        {
-            let new = source.dependencies.get_mut();
+        let new = source.dependencies.get_mut();
+        for (run_index, indexes) in new_indexes {
+            let old = &old_runs[run_index].dependencies;
             for (location, old_index) in &old.uses {
-                if let Some(index) = new_indexes[*old_index as usize] {
+                if let Some(index) = indexes[*old_index as usize] {
                     new.uses.push((*location, index));
-                    new.part_digests
-                        .extend(old.part_digests.get_key_value(location));
+                    (new.part_digests).extend(old.part_digests.get_key_value(location));
                 }
             }
         }
-        Ok((
-            Self {
-                keys,
-                dependencies: source.into_dependencies(),
-            },
-            values,
-        ))
-    }
-
-    pub fn get_pointer(&self, index: usize) -> P {
-        self.keys[index].0
+        Ok(Self {
+            keys,
+            values: values.into(),
+            dependencies: source.into_dependencies(),
+        })
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.keys.capacity() * size_of::<(P, u64)>() + self.dependencies.get_memory_bytes()
+        size_of::<Self>()
+            + self.keys.capacity() * size_of::<Key<P>>()
+            + size_of_val(&*self.values)
+            + self.dependencies.get_memory_bytes()
     }
+}
+
+pub fn are_runs_unchanged<P, T>(
+    runs: &[Arc<Run<P, T>>],
+    source: &dyn BlockSource,
+    changed: &ChangedBlocks,
+) -> bool {
+    (runs.iter()).all(|run| run.dependencies.is_unchanged(source, changed))
 }

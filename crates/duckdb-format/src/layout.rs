@@ -10,21 +10,19 @@ use crate::blocks::{ChecksumSource, Pointer};
 use crate::catalog::{ColumnDefinition, Table};
 use crate::error::{Result, ensure};
 use crate::fingerprint::Fingerprint;
-use crate::incremental::{ChangedBlocks, Dependencies, Inputs, TrackedSource};
+use crate::incremental::{ChangedBlocks, Dependencies, Run, TrackedSource, are_runs_unchanged};
 use crate::reader::Reader;
 use crate::row_groups::{RowGroup, RowGroupReader, skip_deletions};
+use crate::runs::{RUN_LENGTH, RunList, measure_unshared, share_run};
 use crate::segments::read_column_data;
 use crate::statistics::Bounds;
-
-/// The number of adjacent row groups that a search by bounds can skip at once.
-const RUN_LENGTH: usize = 256;
 
 /// Some columns of a table in one snapshot.
 #[derive(Clone, Debug)]
 pub struct TableLayout {
     pub table: Arc<Table>,
     /// In scan order.
-    pub row_groups: Arc<[RowGroupLayout]>,
+    pub row_groups: RunList<RowGroupLayout>,
     /// Covers the fingerprints of `row_groups`.
     pub rows_digest: Fingerprint,
     /// In the requested order.
@@ -98,12 +96,13 @@ pub struct RowGroupLayout {
 #[derive(Debug)]
 pub struct RowGroupList {
     table: Arc<Table>,
-    row_groups: Arc<[RowGroupLayout]>,
+    row_groups: RunList<RowGroupLayout>,
     digest: Fingerprint,
-    /// For each stored column, a pointer for each row group.
-    column_pointers: Vec<Vec<Pointer>>,
+    /// For each run of `row_groups`: for each of its row groups, a pointer for each stored column.
+    column_pointers: Vec<Arc<[Pointer]>>,
+    column_count: usize,
     dependencies: Dependencies,
-    deletions: Inputs<Option<Pointer>>,
+    deletions: Vec<Arc<Run<Option<Pointer>, Fingerprint>>>,
 }
 
 impl RowGroupList {
@@ -125,58 +124,72 @@ impl RowGroupList {
         if let Some((old, changed)) = previous
             && get_entry(&old.table) == get_entry(table)
             && old.dependencies.is_unchanged(source, changed)
-            && old.deletions.dependencies.is_unchanged(source, changed)
+            && are_runs_unchanged(&old.deletions, source, changed)
         {
             return Ok(old.clone());
         }
+        let (old, column_count) = (
+            previous.map(|(old, _)| old),
+            table.list_stored_columns().count(),
+        );
         let tracked_source = TrackedSource::new(source);
         let mut reader = RowGroupReader::open(&tracked_source, table)?;
-        let mut column_pointers = vec![Vec::new(); table.list_stored_columns().count()];
-        let (mut row_id_ranges, mut deletion_keys) = (Vec::new(), Vec::new());
+        let (mut column_pointers, mut deletion_keys) = (Vec::new(), Vec::<Vec<_>>::new());
+        let (mut first_row_ids, mut pointers) = (Vec::new(), Vec::new());
         let (mut next_row_id, mut total_row_count) = (0, 0);
-        while let Some(row_group) = reader.read_next()? {
-            let (start, row_count) = (row_group.first_row_id, row_group.row_count);
-            ensure!(
-                (next_row_id..=table.next_row_id).contains(&start)
-                    && row_count <= table.next_row_id - start,
-                "a row group has {row_count} rows from rowid {start}, outside {next_row_id}..{}",
-                table.next_row_id
-            );
-            next_row_id = start + row_count;
-            total_row_count += row_count;
-            row_id_ranges.push((start, row_count));
-            deletion_keys.push((row_group.deletions, row_count));
-            for (pointers, pointer) in column_pointers.iter_mut().zip(&row_group.columns) {
-                pointers.push(*pointer);
+        loop {
+            let mut keys = Vec::new();
+            while keys.len() < RUN_LENGTH
+                && let Some(row_group) = reader.read_next()?
+            {
+                let (start, row_count) = (row_group.first_row_id, row_group.row_count);
+                ensure!(
+                    (next_row_id..=table.next_row_id).contains(&start)
+                        && row_count <= table.next_row_id - start,
+                    "a row group has {row_count} rows from rowid {start}, outside {next_row_id}..{}",
+                    table.next_row_id
+                );
+                next_row_id = start + row_count;
+                total_row_count += row_count;
+                first_row_ids.push(start);
+                keys.push((row_group.deletions, row_count));
+                pointers.extend_from_slice(&row_group.columns);
             }
+            if keys.is_empty() {
+                break;
+            }
+            let old_runs = old.map_or(&[][..], |old| &old.column_pointers);
+            column_pointers.push(share_run(&pointers, deletion_keys.len(), old_runs));
+            deletion_keys.push(keys);
+            pointers.clear();
         }
         ensure!(
             total_row_count == table.row_count,
             "the row groups have {total_row_count} rows, expected {}",
             table.row_count
         );
-        column_pointers.iter_mut().for_each(Vec::shrink_to_fit);
-        let previous = previous.map(|(old, changed)| {
-            (
-                &old.deletions,
-                |index: usize| old.row_groups[index].fingerprint,
-                changed,
+        let previous = previous.map(|(old, changed)| (&old.deletions[..], changed));
+        let deletions = Run::compute_runs(source, deletion_keys, previous, hash_deletions)?;
+        let create_run = |(index, (run, first_row_ids)): (usize, (&Arc<Run<_, _>>, &[u64]))| {
+            let row_groups = Vec::from_iter((0..run.keys.len()).map(|index| RowGroupLayout {
+                first_row_id: first_row_ids[index],
+                row_count: run.keys[index].1,
+                fingerprint: run.values[index],
+            }));
+            share_run(
+                &row_groups,
+                index,
+                old.map_or(&[], |old| old.row_groups.get_runs()),
             )
-        });
-        let (deletions, fingerprints) =
-            Inputs::compute_values(source, deletion_keys, previous, hash_deletions)?;
-        let row_groups = (row_id_ranges.into_iter().zip(&fingerprints)).map(
-            |((first_row_id, row_count), &fingerprint)| RowGroupLayout {
-                first_row_id,
-                row_count,
-                fingerprint,
-            },
-        );
+        };
+        let runs = deletions.iter().zip(first_row_ids.chunks(RUN_LENGTH));
+        let row_groups = RunList::from_runs(runs.enumerate().map(create_run));
         Ok(Arc::new(Self {
             table: table.clone(),
-            row_groups: row_groups.collect(),
-            digest: Fingerprint::combine(fingerprints),
+            digest: Fingerprint::combine(row_groups.iter().map(|row_group| row_group.fingerprint)),
+            row_groups,
             column_pointers,
+            column_count,
             dependencies: tracked_source.into_dependencies(),
             deletions,
         }))
@@ -185,22 +198,27 @@ impl RowGroupList {
     /// Returns `None` if `index` is out of range.
     pub fn get_row_group(&self, index: usize) -> Option<RowGroup> {
         let layout = self.row_groups.get(index)?;
+        let (run_index, index) = (index / RUN_LENGTH, index % RUN_LENGTH);
+        let pointers = &self.column_pointers[run_index][index * self.column_count..];
         Some(RowGroup {
             first_row_id: layout.first_row_id,
             row_count: layout.row_count,
-            columns: Vec::from_iter(self.column_pointers.iter().map(|pointers| pointers[index])),
-            deletions: self.deletions.get_pointer(index),
+            columns: pointers[..self.column_count].to_vec(),
+            deletions: self.deletions[run_index].keys[index].0,
         })
     }
 
-    pub fn get_memory_bytes(&self) -> usize {
-        let row_group_bytes =
-            size_of::<RowGroupLayout>() + self.column_pointers.len() * size_of::<Pointer>();
+    /// Omits what it shares with `other`.
+    pub fn get_memory_bytes(&self, other: Option<&Self>) -> usize {
+        let row_groups = other.map_or(&[][..], |other| other.row_groups.get_runs());
+        let column_pointers = other.map_or(&[][..], |other| &other.column_pointers);
+        let deletions = other.map_or(&[][..], |other| &other.deletions);
         size_of::<Self>()
             + size_of_val(&self.table.columns[..])
-            + self.row_groups.len() * row_group_bytes
             + self.dependencies.get_memory_bytes()
-            + self.deletions.get_memory_bytes()
+            + measure_unshared(self.row_groups.get_runs(), row_groups, size_of_val)
+            + measure_unshared(&self.column_pointers, column_pointers, size_of_val)
+            + measure_unshared(&self.deletions, deletions, Run::get_memory_bytes)
     }
 }
 
@@ -232,12 +250,12 @@ pub struct ColumnLayout {
     /// Covers the column's definition and the fingerprints of `chunks`.
     pub digest: Fingerprint,
     /// One for each row group.
-    pub chunks: Vec<ColumnChunk>,
-    /// One for each `RUN_LENGTH` of `chunks`.
+    pub chunks: RunList<ColumnChunk>,
+    /// One for each run of `chunks`.
     run_bounds: Vec<Option<Bounds>>,
     definition_digest: Fingerprint,
     list: Weak<RowGroupList>,
-    inputs: Inputs,
+    runs: Vec<Arc<Run<Pointer, ColumnChunk>>>,
 }
 
 impl ColumnLayout {
@@ -252,33 +270,35 @@ impl ColumnLayout {
         let previous = previous.filter(|(old, _)| old.definition_digest == definition.digest);
         if let Some((old, changed)) = previous
             && old.belongs_to(list)
-            && old.inputs.dependencies.is_unchanged(source, changed)
+            && are_runs_unchanged(&old.runs, source, changed)
         {
             return Ok(old.clone());
         }
-        let row_counts = list.row_groups.iter().map(|row_group| row_group.row_count);
-        let (inputs, chunks) = Inputs::compute_values(
+        let list_keys = |(pointers, row_groups): (&Arc<[Pointer]>, &Arc<[RowGroupLayout]>)| {
+            let pointers = pointers[column_index..].iter().step_by(list.column_count);
+            Vec::from_iter(
+                pointers
+                    .zip(row_groups.iter())
+                    .map(|(pointer, row_group)| (*pointer, row_group.row_count)),
+            )
+        };
+        let runs = Run::compute_runs(
             source,
-            list.column_pointers[column_index]
-                .iter()
-                .copied()
-                .zip(row_counts)
-                .collect(),
-            previous.map(|(old, changed)| (&old.inputs, |index: usize| old.chunks[index], changed)),
+            (list.column_pointers.iter().zip(list.row_groups.get_runs())).map(list_keys),
+            previous.map(|(old, changed)| (&old.runs[..], changed)),
             |source, pointer, row_count| read_chunk(source, definition, pointer, row_count),
         )?;
+        let chunks = RunList::from_runs(runs.iter().map(|run| run.values.clone()));
         let fingerprints = chunks.iter().map(|chunk| chunk.fingerprint);
+        let merge_run =
+            |run: &Arc<[ColumnChunk]>| merge_bounds(run.iter().map(|chunk| chunk.bounds));
         Ok(Arc::new(Self {
             digest: Fingerprint::combine(fingerprints.chain([definition.digest])),
-            run_bounds: Vec::from_iter(
-                chunks
-                    .chunks(RUN_LENGTH)
-                    .map(|run| merge_bounds(run.iter().map(|chunk| chunk.bounds))),
-            ),
+            run_bounds: chunks.get_runs().iter().map(merge_run).collect(),
             chunks,
             definition_digest: definition.digest,
             list: Arc::downgrade(list),
-            inputs,
+            runs,
         }))
     }
 
@@ -289,7 +309,13 @@ impl ColumnLayout {
 
     /// The blocks that hold the selected row groups' values, with repetitions.
     pub fn list_blocks(&self, is_selected: impl Fn(usize) -> bool) -> impl Iterator<Item = u32> {
-        self.inputs.dependencies.list_data_blocks(is_selected)
+        self.runs
+            .iter()
+            .enumerate()
+            .flat_map(move |(run_index, run)| {
+                let is_selected = |index| is_selected(run_index * RUN_LENGTH + index);
+                Vec::from_iter(run.dependencies.list_data_blocks(is_selected))
+            })
     }
 
     /// Whether this layout was read from `list` itself.
@@ -298,8 +324,13 @@ impl ColumnLayout {
         std::ptr::eq(self.list.as_ptr(), list)
     }
 
-    pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.chunks[..]) + self.inputs.get_memory_bytes()
+    /// Omits what it shares with `other`.
+    pub fn get_memory_bytes(&self, other: Option<&Self>) -> usize {
+        let other_runs = other.map_or(&[][..], |other| &other.runs);
+        size_of::<Self>()
+            + size_of_val(&self.run_bounds[..])
+            + size_of_val(self.chunks.get_runs())
+            + measure_unshared(&self.runs, other_runs, Run::get_memory_bytes)
     }
 }
 

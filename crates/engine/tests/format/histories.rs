@@ -381,7 +381,7 @@ fn every_type_and_compression_is_parsed() {
         ));
         for (index, column) in layout.columns.iter().enumerate() {
             let rewritten = rewritten.read_layout("t", &[&format!("c{index}")]).unwrap();
-            let mut pairs = column.chunks.iter().zip(&rewritten.columns[0].chunks);
+            let mut pairs = column.chunks.iter().zip(rewritten.columns[0].chunks.iter());
             assert!(
                 pairs.all(|(old, new)| old == new),
                 "{version}: {} is unstable",

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pagelayer_duckdb_format::*;
 
 use crate::database::{Database, STORAGE_VERSIONS, Snapshot};
+use crate::slices::check_whole_slice;
 
 const CREATE_TABLE: &str = "CREATE TABLE t AS SELECT i AS a, i * 3 AS b FROM range(8192) r(i)";
 
@@ -254,12 +255,61 @@ fn update_reads_only_what_depends_on_a_changed_block() {
     let list = RowGroupList::read(&new, &new.find_table("t"), Some((&old_list, &changed))).unwrap();
     new.read_count.take();
     let column = ColumnLayout::read(&new, &list, "a", Some((&old_column, &changed))).unwrap();
-    assert_eq!(column.chunks[..600], old_column.chunks);
+    assert!(column.chunks.iter().take(600).eq(old_column.chunks.iter()));
     assert!(
         new.read_count.get() < full_read_count / 4,
         "{:?} of {full_read_count}",
         new.read_count
     );
+}
+
+#[test]
+fn updated_layout_of_many_row_groups_equals_a_new_one_and_shares_memory() {
+    let database = Database::create("v2.0.0", 16_384);
+    let mut old = database
+        .seal("CREATE TABLE t AS SELECT i AS id, hash(i) % 9 AS a FROM range(2048 * 900) r(i)");
+    let mut old_layout = old.read_layout("t", &["a"]).unwrap();
+    for (sql, is_shared) in [
+        ("INSERT INTO t VALUES (-1, 1)", true),
+        ("DELETE FROM t WHERE id = 2048 * 300", true),
+        ("DELETE FROM t WHERE id < 2048 * 3", false),
+        (
+            "UPDATE t SET a = 77 WHERE id IN (2048 * 258, 2048 * 600)",
+            false,
+        ),
+        (
+            "DELETE FROM t WHERE id BETWEEN 2048 * 100 AND 2048 * 400",
+            false,
+        ),
+        (
+            "UPDATE t SET a = 78 WHERE id IN (2048 * 99, 2048 * 600)",
+            false,
+        ),
+        ("DELETE FROM t WHERE id = 2048 * 400 + 7", true),
+    ] {
+        let new = database.seal(sql);
+        let (table, changed) = (new.find_table("t"), new.list_changed_blocks(&old));
+        let list = RowGroupList::read(&new, &table, Some((&old_layout.list, &changed))).unwrap();
+        let column =
+            ColumnLayout::read(&new, &list, "a", Some((&old_layout.columns[0], &changed))).unwrap();
+        let expected = new.read_layout("t", &["a"]).unwrap();
+        assert_eq!(column.chunks, expected.columns[0].chunks, "{sql}");
+        assert!(
+            column
+                .list_blocks(|index| index % 2 == 0)
+                .eq(expected.columns[0].list_blocks(|index| index % 2 == 0))
+        );
+        let total_bytes = column.get_memory_bytes(None) + list.get_memory_bytes(None);
+        let own_bytes = column.get_memory_bytes(Some(&old_layout.columns[0]))
+            + list.get_memory_bytes(Some(&old_layout.list));
+        assert!(
+            !is_shared || own_bytes < total_bytes / 2,
+            "{sql}: {own_bytes} of {total_bytes}"
+        );
+        (old, old_layout) = (new, TableLayout::new(table, &list, vec![column]));
+        assert_eq!(old_layout.row_groups, expected.row_groups, "{sql}");
+    }
+    check_whole_slice(&database, &old, "t");
 }
 
 #[test]

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use pagelayer_duckdb_format::RowGroupLayout;
+use pagelayer_duckdb_format::{RowGroupLayout, RunList};
 
 /// Two full row groups. It bounds a statement's memory, and the wait of a more urgent one.
 const MAX_PART_ROW_COUNT: u64 = 250_000;
@@ -25,7 +25,7 @@ impl Part {
     }
 }
 
-pub fn list_parts(layouts: &[RowGroupLayout], row_groups: &[usize]) -> Vec<Part> {
+pub fn list_parts(layouts: &RunList<RowGroupLayout>, row_groups: &[usize]) -> Vec<Part> {
     let mut parts = Vec::<Part>::new();
     for (index, &row_group) in row_groups.iter().enumerate() {
         let layout = &layouts[row_group];
@@ -59,7 +59,7 @@ mod tests {
             row_count: MAX_PART_ROW_COUNT / 2,
             fingerprint: Default::default(),
         }));
-        let parts = list_parts(&layouts, &[0, 2, 3, 4, 5, 7]);
+        let parts = list_parts(&layouts[..].into(), &[0, 2, 3, 4, 5, 7]);
         let indexes = Vec::from_iter(parts.iter().map(|part| part.indexes.clone()));
         assert_eq!(indexes, [0..1, 1..3, 3..5, 5..6]);
         assert_eq!(parts[1].row_ids[1].start, layouts[3].first_row_id);

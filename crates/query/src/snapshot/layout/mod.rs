@@ -59,10 +59,10 @@ impl LayoutCache {
             cluster,
             database_id,
             blocks: Arc::new(
-                quick_cache::unsync::Cache::with_weighter(7 * share_bytes, BlockWeighter).into(),
+                quick_cache::unsync::Cache::with_weighter(4 * share_bytes, BlockWeighter).into(),
             ),
-            lists: VersionCache::new(3 * share_bytes, RowGroupList::get_memory_bytes),
-            columns: VersionCache::new(5 * share_bytes, ColumnLayout::get_memory_bytes),
+            lists: VersionCache::new(4 * share_bytes, RowGroupList::get_memory_bytes),
+            columns: VersionCache::new(7 * share_bytes, ColumnLayout::get_memory_bytes),
             threads: Arc::new(Semaphore::new(MAX_THREAD_COUNT)),
         }
     }

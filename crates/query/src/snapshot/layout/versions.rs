@@ -20,6 +20,7 @@ pub struct Version<T> {
     /// Not a range: a restore can bring back the value after a snapshot that had another.
     snapshot_ids: BTreeSet<SnapshotId>,
     value: Result<Arc<T>>,
+    /// Omits what it shares with the version before it.
     memory_bytes: u64,
 }
 
@@ -35,14 +36,14 @@ pub struct VersionCache<K, T> {
     /// The versions of a key are in the order of their insertion.
     entries: RwLock<Cache<K, Vec<Version<T>>, VersionWeighter>>,
     max_entry_bytes: u64,
-    get_memory_bytes: fn(&T) -> usize,
+    get_memory_bytes: fn(&T, Option<&T>) -> usize,
 }
 
 impl<K: Eq + Hash, T> VersionCache<K, T> {
-    pub fn new(capacity_bytes: u64, get_memory_bytes: fn(&T) -> usize) -> Self {
+    pub fn new(capacity_bytes: u64, get_memory_bytes: fn(&T, Option<&T>) -> usize) -> Self {
         Self {
             entries: RwLock::new(Cache::with_weighter(capacity_bytes, VersionWeighter)),
-            max_entry_bytes: capacity_bytes / 2,
+            max_entry_bytes: capacity_bytes / 4 * 3,
             get_memory_bytes,
         }
     }
@@ -69,7 +70,25 @@ impl<K: Eq + Hash, T> VersionCache<K, T> {
     }
 
     pub fn measure_value(&self, value: &T) -> u64 {
-        (self.get_memory_bytes)(value) as u64 + VERSION_OVERHEAD_BYTES
+        (self.get_memory_bytes)(value, None) as u64 + VERSION_OVERHEAD_BYTES
+    }
+
+    /// Updates the size of each version, and returns their sum.
+    fn measure_versions(&self, versions: &mut [Version<T>]) -> u64 {
+        let (mut previous, mut total_bytes) = (None, 0);
+        for Version {
+            value,
+            memory_bytes,
+            ..
+        } in versions
+        {
+            if let Ok(value) = value {
+                let value_bytes = (self.get_memory_bytes)(value, previous.replace(&**value));
+                *memory_bytes = value_bytes as u64 + VERSION_OVERHEAD_BYTES;
+            }
+            total_bytes += *memory_bytes;
+        }
+        total_bytes
     }
 
     /// Stores and returns `value`, or an error if it is too large.
@@ -104,8 +123,8 @@ impl<K: Eq + Hash, T> VersionCache<K, T> {
             value: value.clone(),
             memory_bytes,
         });
-        while versions.len() > MAX_VERSION_COUNT
-            || versions.len() > 1 && VersionWeighter.weight(&key, &versions) > self.max_entry_bytes
+        while self.measure_versions(&mut versions) > self.max_entry_bytes && versions.len() > 1
+            || versions.len() > MAX_VERSION_COUNT
         {
             // The next seal starts from the newest snapshot's version, so that one stays longest.
             let is_newest = (versions.iter())
