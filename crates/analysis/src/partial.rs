@@ -1,5 +1,6 @@
 //! The statements that compute and merge partial rows. A partial row has keys, then states.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,10 +10,10 @@ use pagelayer_engine_protocol::types::TableName;
 
 use crate::data_type::DataType;
 use crate::error::{Result, Unsupported, require_support};
-use crate::expression::{Expression, Kind, MAX_SIZE_BYTES, measure_expressions};
+use crate::expression::{ColumnName, Expression, Kind, MAX_SIZE_BYTES, measure_expressions};
 use crate::fact::{Branch, FACT_ALIAS};
 use crate::minutes::{find_minute_column, truncate_to_minute};
-use crate::relation::{COLUMN_PREFIX, Call, list_columns};
+use crate::relation::{COLUMN_PREFIX, Call};
 use crate::scan_template::{LazyTemplate, get_native_merge};
 use crate::scan_values::Join;
 use crate::sql::{format_call, format_grouping, format_join};
@@ -25,6 +26,8 @@ use crate::transport::{encode_value, get_transport_type};
 pub struct PartialQuery {
     /// The stored columns that it reads, starting with the time column.
     columns: Vec<String>,
+    /// Those of the columns that its expressions read. The SQL omits them, but `scan_template` has them.
+    column_types: Vec<DataType>,
     /// The SQL of each join before and after the name of its table, and what it reads. The partial rows
     /// depend on all of that.
     joins: Vec<[String; 2]>,
@@ -129,13 +132,15 @@ impl PartialQuery {
             measure_expressions(expressions.iter().copied()) <= MAX_SIZE_BYTES,
             "an aggregation with more than 256 KiB of inlined expressions",
         )?;
-        let mut names = list_columns(expressions);
-        names.extend(list_columns(
-            branch
-                .joins
-                .iter()
-                .flat_map(|(_, dimension)| &dimension.conditions),
-        ));
+        let join_conditions = (branch.joins.iter()).flat_map(|(_, joined)| &joined.conditions);
+        let mut types_by_name = BTreeMap::new();
+        for expression in expressions.into_iter().chain(join_conditions) {
+            expression.visit_nodes(&mut |node| {
+                let get_entry = |name: &ColumnName| (name.clone(), node.data_type.clone());
+                types_by_name.extend(node.get_column().map(get_entry));
+            });
+        }
+        let (mut names, column_types): (BTreeSet<_>, _) = types_by_name.into_iter().unzip();
         let (mut joins, mut dimensions, mut scan_joins) = (Vec::new(), Vec::new(), Vec::new());
         for (kind, dimension) in &branch.joins {
             let alias = format!(" AS {}", dimension.alias);
@@ -192,6 +197,7 @@ impl PartialQuery {
             joins,
             dimensions,
             columns,
+            column_types,
             time_column: (time_name.zip(time_column.as_ref()))
                 .map(|(name, column)| (name.to_string(), column.data_type.clone())),
             conditions: Result::from_iter(conditions.iter().map(Expression::to_sql))?,

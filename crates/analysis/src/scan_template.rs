@@ -18,7 +18,7 @@ const MAX_SHARED_BYTES: usize = 16 << 10;
 const EXPRESSION_MEMORY_FACTOR: usize = 4;
 
 /// The expressions of a partial query, which are converted at its first scan. They follow from the
-/// query's SQL, so all values are equal.
+/// query's SQL and column types, so all values are equal.
 #[derive(Clone)]
 pub struct LazyTemplate(Option<Arc<Parts>>);
 
