@@ -15,6 +15,8 @@ pub const SLICE_DIRECTORY: &str = "slices";
 /// The type and the number of the `ioctl` command. Its argument is an encoded [`SliceChunk`].
 pub const COMMAND_TYPE: u8 = b'p';
 pub const COMMAND_NUMBER: u8 = 1;
+/// This command has no argument. Its result is the milliseconds that the file's lease lasts at least.
+pub const LEASE_COMMAND_NUMBER: u8 = 2;
 /// With the other fields of its [`SliceChunk`], it fits the 14 bits of size that a command has.
 const MAX_CHUNK_BYTES: usize = 16_320;
 

@@ -14,7 +14,7 @@ use fuser::{
     KernelConfig, LockOwner, LockType, OpenAccMode, OpenFlags, ReplyAttr, ReplyData,
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen, ReplyXattr, Request,
 };
-use pagelayer_client::slice_file::{COMMAND_NUMBER, COMMAND_TYPE};
+use pagelayer_client::slice_file::{COMMAND_NUMBER, COMMAND_TYPE, LEASE_COMMAND_NUMBER};
 use pagelayer_core::task::poll_or_spawn;
 use pagelayer_core::{SnapshotSelector, Timestamp};
 use parking_lot::Mutex;
@@ -441,11 +441,24 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let namespace = &self.0.namespace;
         let file = namespace.open_files.read().get(&handle.0).cloned();
-        let is_slice_chunk = command as u16 == u16::from_be_bytes([COMMAND_TYPE, COMMAND_NUMBER]);
-        let result = (file.filter(|_| is_slice_chunk).ok_or(Errno::ENOTTY))
-            .and_then(|file| namespace.slices.add_chunk(handle.0, file, argument));
+        let result = match (file, (command as u16).to_be_bytes()) {
+            (Some(file), [COMMAND_TYPE, COMMAND_NUMBER]) => {
+                (namespace.slices.add_chunk(handle.0, file, argument)).map(|()| 0)
+            }
+            (Some(file), [COMMAND_TYPE, LEASE_COMMAND_NUMBER]) => {
+                let remaining_time = file
+                    .target
+                    .inode
+                    .lease
+                    .get_remaining_time()
+                    .unwrap_or_default();
+                let milliseconds = remaining_time.saturating_sub(LEASE_MARGIN).as_millis();
+                Ok(milliseconds.try_into().unwrap_or(i32::MAX))
+            }
+            _ => Err(Errno::ENOTTY),
+        };
         match result {
-            Ok(()) => reply.ioctl(0, &[]),
+            Ok(value) => reply.ioctl(value, &[]),
             Err(errno) => reply.error(errno),
         }
     }

@@ -13,10 +13,10 @@ use pagelayer_core::{DatabaseId, SnapshotId, SnapshotSelector};
 use pagelayer_frontend::{RequestError, Result};
 use pagelayer_rpc::protocol::metadata::GetSnapshot;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use super::Snapshot;
 use super::layout::{LayoutCache, SnapshotLayout};
+use super::lease::LeaseState;
 
 /// The latest snapshot can be replaced and collected between resolving and opening it.
 const MAX_RESOLVE_COUNT: usize = 3;
@@ -70,7 +70,8 @@ impl SnapshotTable {
         closed.map(|(id, _)| id).collect()
     }
 
-    /// Invalidates the open files when another mount has replaced theirs. Never returns.
+    /// Invalidates the open files when another mount has replaced theirs, and renews the lease
+    /// reports of the newest. Never returns.
     pub async fn watch_mount(&self) {
         loop {
             tokio::time::sleep(MOUNT_CHECK_INTERVAL).await;
@@ -84,6 +85,10 @@ impl SnapshotTable {
                 // The kernel keeps the attributes of a dead mount's file, so no check shows this.
                 if snapshot.device_id != mount.dev() {
                     snapshot.record_lease_error(io::ErrorKind::NotConnected.into());
+                } else if self.follower.is_active()
+                    && Some(snapshot.id) >= self.follower.get_known_latest()
+                {
+                    snapshot.request_lease_report();
                 }
             }
         }
@@ -167,8 +172,7 @@ impl SnapshotTable {
                 path,
                 file,
                 device_id,
-                checked_at: Arc::new(Instant::now().into()),
-                lease_error: OnceLock::new(),
+                lease: LeaseState::new(self.cluster.context().environment.clone()),
                 private_nonce: self.follower.get_private_nonce(id),
                 slice_directory: self.slice_directory.clone(),
                 slice_refusal: OnceLock::new(),
