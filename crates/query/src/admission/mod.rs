@@ -23,7 +23,6 @@ use crate::stages::{Stage, enter_stage};
 const SLOTS_PER_CORE: usize = 4;
 const MIN_SLOT_COUNT: usize = 16;
 const WARM_UP_SLOTS_PER_CORE: usize = 2;
-const CORES_PER_BACKGROUND_SLOT: usize = 2;
 /// Lets the queries that have just started reach their engine before its threads are counted.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
 /// The interval doubles up to this while no core is idle.
@@ -37,9 +36,6 @@ pub enum Requester {
     Client(Arc<Activity>),
     /// Work that a publication waits for.
     WarmUp,
-    /// Work that no request waits for.
-    #[allow(dead_code)]
-    Background,
 }
 
 impl Requester {
@@ -94,21 +90,16 @@ pub struct Admission {
     scheduler: Mutex<Scheduler<Waiter>>,
     query_queued: Notify,
     warm_up_slots: Arc<Semaphore>,
-    background_slots: Arc<Semaphore>,
-    pub background_slot_count: usize,
 }
 
 impl Admission {
     pub fn new(options: &Options) -> Arc<Self> {
         let core_count = options.get_thread_count();
         let slot_count = (core_count * SLOTS_PER_CORE).max(MIN_SLOT_COUNT);
-        let background_slot_count = core_count.div_ceil(CORES_PER_BACKGROUND_SLOT);
         Arc::new(Self {
-            background_slot_count,
             scheduler: Scheduler::new(slot_count, core_count, options.max_queue_delay).into(),
             query_queued: Notify::new(),
             warm_up_slots: Semaphore::new(core_count * WARM_UP_SLOTS_PER_CORE).into(),
-            background_slots: Semaphore::new(background_slot_count).into(),
         })
     }
 
@@ -196,14 +187,11 @@ impl Slot {
     }
 
     async fn acquire_permit(&mut self, is_continuation: bool) -> Result<()> {
-        let slots = match self.requester.clone() {
-            Requester::Client(activity) => {
-                return self.wait_in_queue(activity, is_continuation).await;
-            }
-            Requester::WarmUp => &self.admission.warm_up_slots,
-            Requester::Background => &self.admission.background_slots,
-        };
-        let _permit = (slots.clone().acquire_owned().await).expect("the semaphore is never closed");
+        if let Requester::Client(activity) = self.requester.clone() {
+            return self.wait_in_queue(activity, is_continuation).await;
+        }
+        let slots = self.admission.warm_up_slots.clone();
+        let _permit = (slots.acquire_owned().await).expect("the semaphore is never closed");
         self.permit = Some(Permit::Internal { _permit });
         Ok(())
     }

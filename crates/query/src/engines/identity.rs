@@ -9,7 +9,6 @@ use super::priority::EngineClass;
 /// A long-lived engine without a snapshot, which runs only generated statements (I29). It has no
 /// threads but those of its connections, so a statement wakes no other thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(dead_code)]
 pub enum Worker {
     /// Runs the short statements that a request waits for.
     Request,

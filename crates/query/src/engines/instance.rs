@@ -296,7 +296,7 @@ impl Instance {
             EngineErrorKind::Fatal => {
                 self.crash_recorder.record_failure(&error).await;
                 let lease_error = match &self.snapshot {
-                    Some(snapshot) => snapshot.check_lease().await.err(),
+                    Some(snapshot) => snapshot.recheck_lease().await.err(),
                     None => None,
                 };
                 self.kill(lease_error.unwrap_or_else(|| {

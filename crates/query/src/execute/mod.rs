@@ -41,7 +41,6 @@ pub struct Executor {
 
 /// What the quarantine refuses for a time, once generated statements have crashed an engine (I22).
 #[derive(Clone, Copy)]
-#[allow(dead_code)]
 pub enum CrashSuspect<'a> {
     /// Work with this name. Any crash while it runs suffices.
     Background(&'a str),
@@ -171,7 +170,7 @@ impl Executor {
         };
         match attempt(slot).await {
             // The engine had exited before this query ran.
-            Err(RequestError::Unavailable(_)) if snapshot.check_lease().await.is_ok() => {
+            Err(RequestError::Unavailable(_)) if snapshot.recheck_lease().await.is_ok() => {
                 attempt(None).await
             }
             result => result,

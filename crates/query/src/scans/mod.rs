@@ -32,6 +32,8 @@ use self::statements::{StatementOutput, run_own_sql, run_shared_scan};
 pub use self::task::{Grain, ScanError, ScanOutput, ScanPriority, ScanTask};
 use crate::execute::Executor;
 
+const CORES_PER_BACKGROUND_SLOT: usize = 2;
+
 pub struct Scanner {
     executor: Arc<Executor>,
     slots: Arc<ScanSlots>,
@@ -72,7 +74,7 @@ fn convert_error(error: RequestError, otherwise: JobError) -> JobError {
 impl Scanner {
     pub fn new(executor: Arc<Executor>, core_count: usize) -> Self {
         // Background work leaves a slot to the others.
-        let background_slot_count = executor.admission.background_slot_count;
+        let background_slot_count = core_count.div_ceil(CORES_PER_BACKGROUND_SLOT);
         let slot_count = core_count.max(background_slot_count + 1);
         Self {
             executor,

@@ -52,18 +52,18 @@ fn read_remaining_time(file: &File) -> Duration {
 }
 
 impl Snapshot {
-    /// Without a current report, it reads the file's attributes. The kernel answers that without a
-    /// request to the mount while the lease lasts. After that, a paused mount blocks one thread for
-    /// each snapshot, and the callers remain cancellable.
     pub async fn check_lease(self: &Arc<Self>) -> Result<()> {
-        let lease = &self.lease;
-        if lease.environment.boot_time() >= *lease.valid_until.lock() {
-            Box::pin(self.check_file()).await?;
+        let valid_until = *self.lease.valid_until.lock();
+        match self.lease.environment.boot_time() < valid_until {
+            true => self.get_lease_error().map_or(Ok(()), Err),
+            false => Box::pin(self.recheck_lease()).await,
         }
-        self.get_lease_error().map_or(Ok(()), Err)
     }
 
-    async fn check_file(self: &Arc<Self>) -> Result<()> {
+    /// Ignores the mount's report, and reads the file's attributes. The kernel answers that without a
+    /// request to the mount while the lease lasts. After that, a paused mount blocks one thread for
+    /// each snapshot, and the callers remain cancellable.
+    pub async fn recheck_lease(self: &Arc<Self>) -> Result<()> {
         let requested_at = Instant::now();
         let mut checked_at = self.lease.checked_at.clone().lock_owned().await;
         if *checked_at <= requested_at && self.get_lease_error().is_none() {
@@ -76,7 +76,7 @@ impl Snapshot {
             });
             (check.await).map_err(|error| RequestError::Unavailable(error.to_string()))?;
         }
-        Ok(())
+        self.get_lease_error().map_or(Ok(()), Err)
     }
 
     /// Returns at once. Call it more often than `MAX_REPORT_LIFETIME`.
