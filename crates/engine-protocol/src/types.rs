@@ -335,6 +335,8 @@ pub struct StatementAnalysis {
     /// The base tables that it reads, also through views, macros, triggers and foreign keys, and the
     /// views that hold rows themselves.
     pub read_tables: Vec<TableName>,
+    /// The unqualified names of the views and functions that it may use, in any spelling.
+    pub used_definitions: Vec<String>,
     /// For a stored view that it creates, the tables that its names without a schema can come to mean.
     pub fallback_tables: Vec<TableName>,
     /// It may read tables or the catalog beyond `read_tables`.
@@ -530,6 +532,7 @@ impl StatementAnalysis {
             referencing_tables: Vec::new(),
             defined_objects: Vec::new(),
             read_tables: Vec::new(),
+            used_definitions: Vec::new(),
             fallback_tables: Vec::new(),
             reads_unknown_tables: false,
             reads_unknown_rows: false,

@@ -312,6 +312,11 @@ impl Guard {
             check_unique_indexes(connection, &analysis.written_tables)?;
         }
         analysis.sequence_arguments = reached.list_sequence_arguments();
+        analysis.used_definitions =
+            Vec::from_iter(reached.0.iter().filter_map(|item| match item {
+                Reference::View(_, name) | Reference::Call(name) => Some(name.clone()),
+                _ => None,
+            }));
         analysis.returns_rows =
             kind == StatementKind::Query || cursor.find_returning_clause().is_some();
         if statement_type == DUCKDB_V2_STATEMENT_TYPE_INSERT

@@ -80,8 +80,15 @@ impl Components {
             &autocommit,
             &group_commit,
         );
-        let explicit =
-            ExplicitTransactions::new(&runtime, &catalog, &log, &sessions, &transactions, &writer);
+        let explicit = ExplicitTransactions::new(
+            &runtime,
+            &catalog,
+            &log,
+            &sessions,
+            &transactions,
+            &writer,
+            &loader,
+        );
         let seal_context = SealContext {
             runtime: runtime.clone(),
             catalog,

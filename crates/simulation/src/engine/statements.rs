@@ -80,6 +80,7 @@ impl<'a> Statement<'a> {
             referencing_tables: Vec::new(),
             defined_objects: Vec::new(),
             read_tables: read_tables.into_iter().map(create_name).collect(),
+            used_definitions: Vec::new(),
             fallback_tables: Vec::new(),
             reads_unknown_tables: false,
             reads_unknown_rows: false,

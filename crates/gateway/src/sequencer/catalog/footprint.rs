@@ -29,6 +29,24 @@ impl TableSet {
         Self::new([name], false)
     }
 
+    /// Stands for the objects with these unqualified names, in any schema, quoting and case.
+    pub fn from_definitions<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
+        let names = names.into_iter().map(|name| {
+            TableName::new(
+                "",
+                "",
+                &name.replace(
+                    |letter: char| !letter.is_alphanumeric() && letter != '_',
+                    "",
+                ),
+            )
+        });
+        Self {
+            is_all: false,
+            names: names.collect(),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.is_all && self.names.is_empty()
     }
@@ -83,6 +101,8 @@ pub struct Footprint {
     pub exclusive: TableSet,
     /// The part of `exclusive` that is created, altered or dropped.
     pub redefined: TableSet,
+    /// The views, macros and other objects that it defines, from [`TableSet::from_definitions`].
+    pub definitions: TableSet,
     /// The part of `exclusive` that keeps its definition, but whose inserts go to another DuckDB
     /// table.
     pub swapped: TableSet,
@@ -134,6 +154,11 @@ impl Footprint {
         }
         if is_definition && !analysis.is_skipped {
             footprint.redefined = written.clone();
+            let objects = analysis.defined_objects.iter().map(|(_, object)| object);
+            let objects = objects
+                .chain(&written.names)
+                .filter(|object| !object.is_temporary());
+            footprint.definitions = TableSet::from_definitions(objects.map(|object| &object.name));
         }
         if analysis.kind == StatementKind::Insert && !written.is_all {
             footprint.inserted = written;
@@ -187,6 +212,7 @@ impl Footprint {
         self.inserted.extend(&other.inserted);
         self.exclusive.extend(&other.exclusive);
         self.redefined.extend(&other.redefined);
+        self.definitions.extend(&other.definitions);
         self.swapped.extend(&other.swapped);
         self.referencing.extend(&other.referencing);
         self.changes_catalog |= other.changes_catalog;

@@ -67,6 +67,7 @@ struct CatalogState {
     writes: ChangeTimes,
     modifications: ChangeTimes,
     redefinitions: ChangeTimes,
+    definitions: ChangeTimes,
     swaps: ChangeTimes,
     referenced_deletions: ChangeTimes,
     version: u64,
@@ -120,6 +121,11 @@ impl Catalog {
         self.0.lock().redefinitions.has_changed(tables, time)
     }
 
+    /// `definitions` are from [`TableSet::from_definitions`].
+    pub fn is_defined_since(&self, definitions: &TableSet, time: WriteTime) -> bool {
+        self.0.lock().definitions.has_changed(definitions, time)
+    }
+
     /// Whether a write other than an insert has committed.
     pub fn is_modified_since(&self, tables: &TableSet, time: WriteTime) -> bool {
         self.0.lock().modifications.has_changed(tables, time)
@@ -157,6 +163,7 @@ impl Catalog {
             state.committing_change_count -= 1;
             state.version += 1;
             state.redefinitions.record(&footprint.redefined, time);
+            state.definitions.record(&footprint.definitions, time);
             state
                 .descriptions
                 .retain(|_, table| !footprint.redefined.contains(&table.definition.name));
@@ -176,6 +183,7 @@ impl Catalog {
         state.writes.by_table.clear();
         state.modifications.by_table.clear();
         state.redefinitions.by_table.clear();
+        state.definitions.by_table.clear();
         state.swaps.by_table.clear();
         state.referenced_deletions.by_table.clear();
     }

@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use pagelayer_core::{CommitSequence, SnapshotSelector};
 
-use crate::engine::{QueryResult, RESULT_TABLE, SourceQuery, StatementKind, quote_string};
+use crate::engine::{
+    EngineConnection, QueryResult, RESULT_TABLE, SourceQuery, StatementKind, quote_string,
+};
 use crate::sequencer::activity::track_wait;
 use crate::sequencer::api::Outcome;
 use crate::sequencer::cancellation::Cancellation;
@@ -62,14 +64,32 @@ impl Restartable {
             transaction.ticket.allow_restart(SELECT_RESTART_AGE);
             return Some(Self::Select(start, statement.clone()));
         }
-        let query = (analysis.source_query.clone())
-            .filter(|_| analysis.writes_database && statement.parameters.is_empty())?;
+        (analysis.writes_database)
+            .then(|| Self::prepare_write(start, catalog, transaction, statement, plan))?
+            .map(Self::Write)
+    }
+
+    /// As [`Self::prepare`], for a write that may also create a temporary table. Its connection must
+    /// have no state.
+    pub fn prepare_write(
+        start: QueryStart,
+        catalog: &Arc<Catalog>,
+        transaction: &Transaction,
+        statement: &Statement,
+        plan: &Plan,
+    ) -> Option<LongQuery> {
+        let analysis = plan.analysis.as_ref()?;
+        let query = analysis.source_query.clone().filter(|_| {
+            start.runtime.query_runner.is_some()
+                && statement.parameters.is_empty()
+                && !(analysis.uses_sequences || analysis.uses_connection_state)
+        })?;
         let mut used_tables = plan.footprint.get_written();
         used_tables
             .names
             .extend(plan.footprint.read.names.iter().cloned());
         transaction.ticket.allow_restart(Duration::ZERO);
-        Some(Self::Write(LongQuery {
+        Some(LongQuery {
             start,
             catalog: catalog.clone(),
             statement: statement.sql.clone(),
@@ -80,7 +100,7 @@ impl Restartable {
             exclusive_locks: Vec::new(),
             result: None,
             _retention: catalog.retain_change_times(),
-        }))
+        })
     }
 }
 
@@ -151,7 +171,7 @@ pub struct LongQuery {
     grant: Grant,
     pub query: SourceQuery,
     used_tables: TableSet,
-    began_at: WriteTime,
+    pub began_at: WriteTime,
     exclusive_locks: Vec<TableLock>,
     /// The catalog name under which the engine has attached the result.
     result: Option<(String, QueryResult)>,
@@ -236,9 +256,11 @@ impl LongQuery {
         Ok(())
     }
 
-    pub async fn finish(self, lease: &mut ConnectionLease) {
+    pub async fn finish(self, connection: &mut dyn EngineConnection) {
         if let Some((name, _)) = &self.result
-            && let Err(error) = lease.execute_trusted(&format!("DETACH {name}"), None).await
+            && let Err(error) = connection
+                .execute_trusted(&format!("DETACH {name}"), None)
+                .await
         {
             tracing::warn!(%error, name, "cannot detach the result of a long query");
         }

@@ -27,7 +27,8 @@ use crate::sequencer::runtime::Runtime;
 use crate::sequencer::seal::Seals;
 use crate::sequencer::session::ConnectionLease;
 use crate::sequencer::transaction::{
-    Operation, Owner, Plan, Transaction, Transactions, WriteRequest, get_loads_of_one_table,
+    Operation, Owner, Plan, Statement, Transaction, Transactions, WriteRequest,
+    get_loads_of_one_table,
 };
 use crate::volume::store::Pending;
 
@@ -77,12 +78,27 @@ impl Loader {
         operations: &[Operation],
         plan: &Plan,
     ) -> Option<Restartable> {
-        let start = QueryStart {
+        let start = self.create_query_start();
+        Restartable::prepare(start, &self.catalog, transaction, operations, plan)
+    }
+
+    /// For the first statement of an explicit transaction, whose connection has no state.
+    pub fn prepare_long_write(
+        &self,
+        transaction: &Transaction,
+        statement: &Statement,
+        plan: &Plan,
+    ) -> Option<LongQuery> {
+        let start = self.create_query_start();
+        Restartable::prepare_write(start, &self.catalog, transaction, statement, plan)
+    }
+
+    fn create_query_start(&self) -> QueryStart {
+        QueryStart {
             runtime: self.runtime.clone(),
             seals: self.seals.clone(),
             last_commit_sequence: self.log.get_last_commit_sequence(),
-        };
-        Restartable::prepare(start, &self.catalog, transaction, operations, plan)
+        }
     }
 
     /// Writes the result of `long_query`, or else the loads of `request`. Returns `None` if that had

@@ -85,7 +85,7 @@ impl Autocommit {
             }
         }
         if let Some(long_query) = write.long_query {
-            long_query.finish(write.lease).await;
+            long_query.finish(&mut **write.lease).await;
         }
         result
     }

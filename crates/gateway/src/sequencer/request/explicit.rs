@@ -3,12 +3,15 @@
 //! One holds nothing in the engine until it runs SQL or an ingest outside the append path. Until
 //! then its appends stay spooled, so a slow client that only appends blocks no checkpoint.
 
+mod long_statement;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::long_statement::{LongStatements, MovedStatement};
 use super::memory_retry::plan_until_cancelled;
 use super::name_resolution::NameResolution;
 use super::writer::Writer;
@@ -18,9 +21,12 @@ use crate::sequencer::cancellation::Cancellation;
 use crate::sequencer::catalog::{Catalog, Footprint};
 use crate::sequencer::commit::{CommitLog, FACT_REQUEST, KeyCheck, KeyRecord};
 use crate::sequencer::error::{Result, SequencerError};
+use crate::sequencer::load::Loader;
 use crate::sequencer::runtime::Runtime;
 use crate::sequencer::session::{ConnectionLease, Session, Sessions, WeakSession};
-use crate::sequencer::transaction::{Operation, Owner, Transaction, Transactions, hash_operation};
+use crate::sequencer::transaction::{
+    Operation, Owner, Plan, Transaction, Transactions, hash_operation,
+};
 
 /// Beyond this, the oldest transaction that holds nothing is forgotten.
 const MAX_TRANSACTIONS: usize = 16_384;
@@ -41,10 +47,20 @@ struct Entry {
     /// The session of its last request.
     session: Option<WeakSession>,
     name_resolution: NameResolution,
+    /// Set if the query of its first statement has run in a second engine.
+    moved_statement: Option<MovedStatement>,
     last_used_at: Instant,
 }
 
 impl Entry {
+    fn get_open(&mut self) -> Result<&mut (Transaction, ConnectionLease)> {
+        match &mut self.phase {
+            Phase::Open(open) => Ok(open),
+            Phase::Failed(error) => Err(error.clone()),
+            Phase::Deferred(_) => unreachable!("the caller opens the transaction"),
+        }
+    }
+
     /// `None` if they are unknown.
     fn list_written_names(&self) -> Option<Vec<String>> {
         match &self.phase {
@@ -82,6 +98,7 @@ pub struct ExplicitTransactions {
     sessions: Arc<Sessions>,
     transactions: Arc<Transactions>,
     writer: Arc<Writer>,
+    long_statements: LongStatements,
     entries: Mutex<BTreeMap<TransactionId, Registration>>,
 }
 
@@ -93,6 +110,7 @@ impl ExplicitTransactions {
         sessions: &Arc<Sessions>,
         transactions: &Arc<Transactions>,
         writer: &Arc<Writer>,
+        loader: &Arc<Loader>,
     ) -> Arc<Self> {
         Arc::new(Self {
             runtime: runtime.clone(),
@@ -101,6 +119,7 @@ impl ExplicitTransactions {
             sessions: sessions.clone(),
             transactions: transactions.clone(),
             writer: writer.clone(),
+            long_statements: LongStatements::new(loader),
             entries: Default::default(),
         })
     }
@@ -154,6 +173,7 @@ impl ExplicitTransactions {
             values_hash: None,
             session: None,
             name_resolution: NameResolution::default(),
+            moved_statement: None,
             last_used_at: Instant::now(),
         };
         let registration = Registration {
@@ -259,9 +279,21 @@ impl ExplicitTransactions {
                 });
             }
             let deferred = loads.clone();
+            let lease = cancellation
+                .run(self.sessions.lease_connection(session))
+                .await??;
+            let (may_move, owner) = (
+                deferred.is_empty() && !lease.has_state(),
+                Owner::new(&self.log),
+            );
             entry.phase = self
-                .open_transaction(session, &operation, cancellation)
+                .open_transaction(lease, &owner, &operation, cancellation)
                 .await?;
+            if may_move {
+                return self
+                    .run_first_operation(entry, &owner, &operation, values_hash, cancellation)
+                    .await;
+            }
             for load in deferred {
                 self.run_in_open(entry, &Operation::Load(load), None, cancellation)
                     .await?;
@@ -273,13 +305,11 @@ impl ExplicitTransactions {
 
     async fn open_transaction(
         &self,
-        session: &Session,
+        mut lease: ConnectionLease,
+        owner: &Owner,
         first: &Operation,
         cancellation: &Cancellation,
     ) -> Result<Phase> {
-        let mut lease = cancellation
-            .run(self.sessions.lease_connection(session))
-            .await??;
         let begin = async {
             let plan = plan_until_cancelled(first, &mut lease, &self.catalog, cancellation);
             let mut expected: Footprint = plan.await?.footprint;
@@ -287,7 +317,7 @@ impl ExplicitTransactions {
             // Its commit may record a key.
             self.log.create_protected_tables().await?;
             self.transactions
-                .begin(&mut *lease, &Owner::new(&self.log), &expected, cancellation)
+                .begin(&mut *lease, owner, &expected, cancellation)
                 .await
         };
         match begin.await {
@@ -303,7 +333,7 @@ impl ExplicitTransactions {
         }
     }
 
-    /// `values_hash` is `None` for a deferred load, which the entry covers already.
+    /// `values_hash` is `None` for an operation that the entry covers already.
     async fn run_in_open(
         &self,
         entry: &mut Entry,
@@ -311,6 +341,17 @@ impl ExplicitTransactions {
         values_hash: Option<u64>,
         cancellation: &Cancellation,
     ) -> Result<Outcome> {
+        let plan = self.plan_in_open(entry, operation, values_hash).await?;
+        self.run_planned(entry, operation, &plan, cancellation)
+            .await
+    }
+
+    async fn plan_in_open(
+        &self,
+        entry: &mut Entry,
+        operation: &Operation,
+        values_hash: Option<u64>,
+    ) -> Result<Plan> {
         let (transaction, lease) = match &mut entry.phase {
             Phase::Open(open) => &mut **open,
             Phase::Failed(error) => return Err(error.clone()),
@@ -332,8 +373,22 @@ impl ExplicitTransactions {
             self.sessions.bind_connection(lease)?;
             lease.mark_in_transaction();
         }
+        Ok(plan)
+    }
+
+    async fn run_planned(
+        &self,
+        entry: &mut Entry,
+        operation: &Operation,
+        plan: &Plan,
+        cancellation: &Cancellation,
+    ) -> Result<Outcome> {
+        if let Some(moved) = &entry.moved_statement {
+            self.check_later_reads(moved, plan)?;
+        }
+        let (transaction, lease) = entry.get_open()?;
         let result = transaction
-            .run(&mut **lease, operation, &plan, cancellation)
+            .run(&mut **lease, operation, plan, cancellation)
             .await;
         if plan.footprint.uses_sequences {
             self.log.log_sequences(&plan.footprint.sequences).await?;

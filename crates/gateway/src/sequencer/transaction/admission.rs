@@ -22,6 +22,8 @@ const MAX_OPEN_TRANSACTIONS: usize = 256;
 
 /// Admission pauses for an open transaction only until it is this old.
 pub const SHORT_TRANSACTION_AGE: Duration = Duration::from_millis(750);
+/// A seal waits for an explicit transaction whose statement it can restart only until this age.
+const MAX_AWAITED_RESTARTABLE_AGE: Duration = Duration::from_secs(2);
 /// How long a commit that needs a checkpoint waits for the other transactions to end.
 pub const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long after a seal's pause only the writes that need a checkpoint are admitted, at most.
@@ -71,7 +73,7 @@ struct OpenTransaction {
     awaits_exclusion: bool,
     started_at: Instant,
     has_exclusive_lock: bool,
-    /// An explicit transaction, or a script whose tables are unknown. No seal can restart it.
+    /// An explicit transaction, or a script whose tables are unknown.
     is_multi_statement: bool,
     /// Set if its statement can start again outside the engine. A seal restarts it from this age on.
     restart_age: Option<Duration>,
@@ -221,11 +223,26 @@ impl Admission {
         });
     }
 
-    /// Waits until no explicit transaction or script that began after `time` is open.
+    /// Waits until no explicit transaction or script that began after `time` is open, except those
+    /// that can restart and are too old to wait for.
     pub async fn wait_for_multi_statement_transactions(&self, time: Instant) {
         let is_awaited = |open: &OpenTransaction| open.is_multi_statement && open.started_at > time;
-        self.wait_until(|state| !state.open.values().any(is_awaited))
-            .await;
+        let mut receiver = self.0.subscribe();
+        loop {
+            let now = Instant::now();
+            // `None` stands for no limit.
+            let last_end = (receiver.borrow_and_update().open.values())
+                .filter(|open| is_awaited(open))
+                .map(|open| {
+                    (open.restart_age).map(|_| open.started_at + MAX_AWAITED_RESTARTABLE_AGE)
+                })
+                .try_fold(now, |last_end, end| Some(last_end.max(end?)));
+            match last_end {
+                Some(end) if end == now => return,
+                Some(end) => drop(tokio::time::timeout_at(end, receiver.changed()).await),
+                None => drop(tokio::time::timeout(SHORT_TRANSACTION_AGE, receiver.changed()).await),
+            }
+        }
     }
 
     /// Transactions that need a checkpoint exclude each other, so they begin one at a time. That only
