@@ -9,6 +9,15 @@ use pagelayer_engine_protocol::types::{EngineError, EngineErrorKind, EngineResul
 
 use super::{Owned, copy_string};
 
+/// The beginnings of DuckDB's messages for a lack of memory or of spill space.
+const ALLOCATION_ERRORS: [&str; 5] = [
+    "could not allocate",
+    "failed to allocate",
+    "failed to pin",
+    "failed to offload",
+    "Allocation failure",
+];
+
 /// # Safety
 /// `error_info` is null, or is owned by the caller and passes to this function.
 pub(super) unsafe fn check_code(
@@ -48,9 +57,14 @@ pub fn take_crash_error() -> Option<EngineError> {
 
 fn find_cause(message: &str) -> Option<ErrorCause> {
     let (error_type, reason) = message.split_once(" Error: ")?;
+    let has_allocation_error = || ALLOCATION_ERRORS.iter().any(|text| reason.contains(text));
     Some(match error_type {
         "Conversion" => ErrorCause::Conversion,
         "FATAL" if reason.contains("has been invalidated") => ErrorCause::EarlierCrash,
+        "FATAL" if has_allocation_error() => ErrorCause::MemoryCrash,
+        "IO" if reason.starts_with("Checkpoint failed") && has_allocation_error() => {
+            ErrorCause::MemoryCrash
+        }
         "FATAL" | "INTERNAL" => ErrorCause::Crash,
         "Catalog" if reason.starts_with("Cannot CHECKPOINT: an index") => ErrorCause::UnboundIndex,
         "Catalog" if reason.starts_with("Type with name") => ErrorCause::MissingType,
@@ -80,15 +94,7 @@ fn classify_error(code: DUCKDB_V2_ERROR, message: &str) -> EngineErrorKind {
     ]
     .iter()
     .any(|prefix| reason.starts_with(prefix));
-    let is_memory_error = [
-        "could not allocate",
-        "failed to allocate",
-        "failed to pin",
-        "failed to offload",
-        "Allocation failure",
-    ]
-    .iter()
-    .any(|prefix| reason.starts_with(prefix));
+    let is_memory_error = (ALLOCATION_ERRORS.iter()).any(|prefix| reason.starts_with(prefix));
     let is_spill_error = first_line.contains("duckdb_temp_");
     match code {
         DUCKDB_V2_ERROR_RUNTIME_FATAL => EngineErrorKind::Fatal,

@@ -63,6 +63,8 @@ pub enum ErrorCause {
     ReadOnly,
     /// DuckDB blames this call for an error that can invalidate it.
     Crash,
+    /// A `Crash` for lack of memory, as in a checkpoint.
+    MemoryCrash,
     /// Another call has invalidated DuckDB.
     EarlierCrash,
     /// The process has started, and has not opened its database.
@@ -111,6 +113,7 @@ impl EngineError {
 
     pub fn has_cause(&self, cause: ErrorCause) -> bool {
         self.cause == Some(cause)
+            || (cause, self.cause) == (ErrorCause::Crash, Some(ErrorCause::MemoryCrash))
     }
 
     pub fn is_fatal(&self) -> bool {

@@ -187,8 +187,8 @@ fn serve_connection<'scope>(
         });
 
         let error = result.as_ref().err().cloned();
-        let cause = error.as_ref().and_then(|error| error.cause);
-        if cause == Some(ErrorCause::EarlierCrash) {
+        let has_cause = |cause| error.as_ref().is_some_and(|error| error.has_cause(cause));
+        if has_cause(ErrorCause::EarlierCrash) {
             wait_for_crash_cause();
         }
         let frame = result
@@ -196,7 +196,7 @@ fn serve_connection<'scope>(
             .or_else(|error| Frame::encode(&EngineResult::<Reply>::Err(shorten_error(error)), &[]))
             .map_err(io::Error::other)?;
         let write_result = write_slices(&mut socket, &mut frame.as_slices());
-        if cause == Some(ErrorCause::Crash) {
+        if has_cause(ErrorCause::Crash) {
             *CRASH_CAUSE_SENT_AT.lock() = Some(read_clock());
         }
         if let Some(error) = error.filter(EngineError::is_fatal) {

@@ -21,7 +21,7 @@ use super::progress::{Seals, has_wal};
 use super::schedule::{Schedule, get_statement_period};
 use super::stage::{Blocker, FIRST_STEP_BYTES, Observation, SealStage, StageOutcome};
 use super::step_timer::StepTimer;
-use crate::engine::{CheckpointOutcome, VacuumMode};
+use crate::engine::{CheckpointOutcome, EngineErrorKind, ErrorCause, VacuumMode};
 use crate::sequencer::catalog::TableSet;
 use crate::sequencer::commit::CommitGuard;
 use crate::sequencer::connections::Connection;
@@ -511,14 +511,8 @@ impl Sealer<'_> {
         }
         let result = self.connection.checkpoint(self.vacuum_mode).await;
         let outcome = result.inspect_err(|error| {
-            let is_out_of_memory = [
-                "failed to pin",
-                "failed to allocate",
-                "could not allocate",
-                "Allocation failure",
-            ]
-            .iter()
-            .any(|text| error.message.contains(text));
+            let is_out_of_memory = error.kind == EngineErrorKind::ResourceExhausted
+                || error.has_cause(ErrorCause::MemoryCrash);
             if self.vacuum_mode == VacuumMode::Run && is_out_of_memory {
                 backoff.record_failure();
             }
