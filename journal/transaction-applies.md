@@ -34,7 +34,7 @@ The conflict is new for a program that appends, begins, and changes that table i
 
 - A table is skipped only if it gained rows before the last seal too. A change of a table with a running ingest conflicted already, unless no append fell between two statements.
 - Up to 8 MiB, everything is applied. That takes tens of milliseconds, which is less than private copies can cost.
-- After such a conflict, the table is applied again, so the retry succeeds.
+- After such a conflict, the table is applied again, and for a minute all others are, so the retry succeeds.
 
 A job that has appended over 8 MiB since a seal, and to the same table before it, can still meet the conflict once.
 
@@ -43,3 +43,11 @@ A job that has appended over 8 MiB since a seal, and to the same table before it
 - dbt reads `information_schema` inside each model's transaction. The guard reported that as a read of unknown tables, which would have copied every skipped row. It now tells the catalog from computed table names. `estimated_size` omits skipped rows.
 - DuckDB counts a transaction that has inserted and deleted copies as a writer. One that changes nothing else is rolled back. One with temporary objects commits under the commit lock, so that it cannot create a WAL during a seal.
 - DuckDB refuses the copies of a table that another transaction has dropped or replaced. Copies from before the drop are deleted without an error, and the commit replays.
+
+## Faults of the first version
+
+An independent review found three:
+
+- An insert took no copies, since it reads nothing. A later read then put them behind the transaction's own rows, so `last()` and `rowid` gave an older row. An insert now takes them too.
+- The copies violated another transaction's uncommitted unique index, so a `SELECT` failed with a constraint error. That is now a conflict.
+- A conflict stopped the skipping of one table, so a transaction that changed three tables conflicted three times.

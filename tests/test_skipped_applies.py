@@ -178,12 +178,13 @@ def test_commit_of_a_temporary_table_stores_no_copy(start_cluster):
     workload.check_snapshot()
 
 
-def test_inserted_rows_follow_the_earlier_appends(start_cluster):
-    workload = Workload(start_cluster)
+@pytest.mark.parametrize("table", ["events", "parts"])
+def test_inserted_rows_follow_the_earlier_appends(start_cluster, table):
+    workload, sql = Workload(start_cluster), f"SELECT list(id) FROM {table}"
     with workload.begin() as (run, commit):
-        run("INSERT INTO events SELECT 1000, 'last'")
+        run(f"INSERT INTO {table} SELECT 1000, 'last'")
+        run(sql)
         commit()
-    sql = "SELECT list(id) FROM events"
     actual = workload.cluster.query(sql, workload.cluster.seal())
     assert actual == workload.reference.execute(sql).fetchall()
 
@@ -203,6 +204,38 @@ def test_later_change_conflicts_once(start_cluster, sql, is_read_first):
     with workload.begin() as (run, commit):
         run(sql)
         commit()
+    workload.check_snapshot()
+
+
+def test_deferred_ingest_follows_the_earlier_appends(start_cluster):
+    workload = Workload(start_cluster)
+    connection = workload.cluster.connect_writer(autocommit=False)
+    with connection, connection.cursor() as cursor:
+        cursor.adbc_ingest("events", pa.table({"id": [1000]}), "append")
+        cursor.execute("SELECT 1")
+        cursor.execute("SELECT count(*), arg_max(id, rowid) FROM events")
+        assert cursor.fetchall() == [(11, 1000)]
+    assert workload.get_metric(COPIED) == 0
+
+
+def test_retry_may_change_every_busy_table(start_cluster):
+    workload = Workload(start_cluster)
+    with workload.begin() as (run, _), pytest.raises(Error, match="was being appended to"):
+        run("DELETE FROM events WHERE id % 2 = 0")
+    with workload.begin() as (run, commit):
+        for table in BUSY_TABLES:
+            run(f"DELETE FROM {table} WHERE id % 2 = 0")
+        commit()
+    workload.check_snapshot()
+
+
+def test_uncommitted_unique_index_makes_a_read_conflict(start_cluster):
+    workload = Workload(start_cluster)
+    other = workload.cluster.connect_writer(autocommit=False)
+    with workload.begin() as (run, _), other, other.cursor() as cursor:
+        cursor.execute("CREATE UNIQUE INDEX by_id ON positions (id)")
+        with pytest.raises(Error, match="run it again"):
+            run(READS[1])
     workload.check_snapshot()
 
 

@@ -43,6 +43,8 @@ pub struct Applier {
     pub(super) log: Arc<CommitLog>,
     /// In KiB. It bounds the appends that open transactions keep in memory after their apply.
     pub(super) skipped_space: Arc<tokio::sync::Semaphore>,
+    /// When skipped appends last made a transaction conflict.
+    pub(super) skip_failed_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
     pub backlog: Arc<Backlog>,
     /// Its exclusive holder suspends the background applies.
     pub background_lock: Arc<tokio::sync::RwLock<()>>,
@@ -58,6 +60,7 @@ impl Applier {
             runtime: runtime.clone(),
             log: log.clone(),
             skipped_space: Arc::new(tokio::sync::Semaphore::new(backlog.get_limit_bytes() >> 10)),
+            skip_failed_at: Default::default(),
             backlog: backlog.clone(),
             background_lock: Default::default(),
             low_memory_lock: Default::default(),

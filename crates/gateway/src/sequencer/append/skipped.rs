@@ -4,7 +4,8 @@
 //! Its snapshot stands for one position of the commit sequence. DuckDB shows it no later apply, so
 //! it keeps the *skipped* appends: those up to that position that the engine lacked.
 //!
-//! - Before it reads their table, it inserts private copies of them (I15).
+//! - Before it reads their table or inserts into it, it inserts private copies of them (I15), which
+//!   therefore precede its own rows.
 //! - It deletes every copy before it commits, so only an apply stores an append (I4).
 //! - Before it inserts into their table, they are applied, which keeps each writer's order.
 //! - Any other change of their table is a conflict, because it would reach only the copies.
@@ -12,9 +13,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagelayer_core::CommitSequence;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 
 use super::apply::Applier;
 use super::backlog::PendingAppend;
@@ -22,6 +25,9 @@ use crate::engine::{EngineConnection, TableName};
 use crate::sequencer::catalog::{Footprint, TableSet};
 use crate::sequencer::commit::{CommitGuard, LockMode};
 use crate::sequencer::error::{Result, SequencerError};
+
+/// How long no table is skipped after skipping has failed a transaction. Its retry may change others.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct SkippedAppends {
@@ -43,7 +49,10 @@ impl SkippedAppends {
         let (log, backlog) = (&applier.log, &applier.backlog);
         let last_position = log.get_last_position();
         let mut queues = backlog.summarize(&TableSet::all(), last_position);
-        queues.retain(|queue| queue.may_skip && !used_tables.contains(&queue.table));
+        let is_suspended = (applier.skip_failed_at.lock())
+            .is_some_and(|time| time.elapsed() < SUSPENSION_DURATION);
+        queues
+            .retain(|queue| !is_suspended && queue.may_skip && !used_tables.contains(&queue.table));
         let size_bytes: u64 = queues.iter().map(|queue| queue.size_bytes as u64).sum();
         let size_kib = u32::try_from(size_bytes.div_ceil(1024)).unwrap_or(u32::MAX);
         let space = (size_bytes > applier.runtime.options.transaction_apply_limit.as_u64())
@@ -99,19 +108,21 @@ impl SkippedAppends {
     ) -> Result<()> {
         let changed_tables = self.select_tables(&footprint.exclusive);
         if !changed_tables.is_empty() {
-            (changed_tables.names.iter()).for_each(|table| applier.backlog.forbid_skipping(table));
+            (changed_tables.names.iter()).for_each(|table| record_failure(applier, table));
             return Err(SequencerError::Conflict(format!(
                 "{changed_tables} was being appended to when this transaction began; a transaction that changes the table in its first statement does not conflict"
             )));
         }
         let inserted_tables = self.select_tables(&footprint.inserted);
         if !inserted_tables.is_empty() {
+            // Beside deleted copies, DuckDB writes even whole row groups to the WAL.
+            (inserted_tables.names.iter()).for_each(|table| applier.backlog.forbid_skipping(table));
             applier.apply_up_to(&inserted_tables, self.position).await?;
         }
         Ok(())
     }
 
-    /// Call it before an operation that reads `tables`. After an error, roll the transaction back.
+    /// Call it before an operation that uses `tables`. After an error, roll the transaction back.
     pub async fn insert_copies(
         &mut self,
         applier: &Applier,
@@ -157,12 +168,18 @@ impl SkippedAppends {
     }
 }
 
-/// The next attempt needs no copies of `table`.
+/// Lets the transaction's next attempt succeed.
+fn record_failure(applier: &Applier, table: &TableName) {
+    applier.backlog.forbid_skipping(table);
+    *applier.skip_failed_at.lock() = Some(Instant::now());
+}
+
+/// The rows were valid, so they can only violate another transaction's uncommitted constraint.
 fn explain_conflict(applier: &Applier, table: &TableName, error: SequencerError) -> SequencerError {
-    let SequencerError::Conflict(reason) = error else {
+    let (SequencerError::Conflict(reason) | SequencerError::Invalid(reason)) = error else {
         return error;
     };
-    applier.backlog.forbid_skipping(table);
+    record_failure(applier, table);
     SequencerError::Conflict(format!(
         "this transaction cannot read the appends to table {table} that were pending when it began, so run it again: {reason}"
     ))

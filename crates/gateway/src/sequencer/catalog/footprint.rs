@@ -205,6 +205,13 @@ impl Footprint {
         TableSet::new(&self.read.names, self.reads_unknown_rows)
     }
 
+    /// The tables whose rows it reads or writes.
+    pub fn get_scanned_or_written(&self) -> TableSet {
+        let mut tables = self.get_scanned();
+        tables.extend(&self.get_written());
+        tables
+    }
+
     pub fn extend(&mut self, other: &Self) {
         self.read.extend(&other.read);
         self.reads_unknown_rows |= other.reads_unknown_rows;

@@ -15,6 +15,7 @@ use self::long_statement::{LongStatements, MovedStatement};
 use super::memory_retry::plan_until_cancelled;
 use super::name_resolution::NameResolution;
 use super::writer::Writer;
+use crate::engine::TableName;
 use crate::sequencer::api::{KeyLifetime, Outcome, TransactionId};
 use crate::sequencer::append::Load;
 use crate::sequencer::cancellation::Cancellation;
@@ -287,7 +288,7 @@ impl ExplicitTransactions {
                 Owner::new(&self.log),
             );
             entry.phase = self
-                .open_transaction(lease, &owner, &operation, cancellation)
+                .open_transaction(lease, &owner, &deferred, &operation, cancellation)
                 .await?;
             if may_move {
                 return self
@@ -307,6 +308,7 @@ impl ExplicitTransactions {
         &self,
         mut lease: ConnectionLease,
         owner: &Owner,
+        deferred: &[Load],
         first: &Operation,
         cancellation: &Cancellation,
     ) -> Result<Phase> {
@@ -314,6 +316,11 @@ impl ExplicitTransactions {
             let plan = plan_until_cancelled(first, &mut lease, &self.catalog, cancellation);
             let mut expected: Footprint = plan.await?.footprint;
             expected.has_unknown_statements = true;
+            for Load { table, .. } in deferred {
+                if let (Some(catalog), Some(schema)) = (&table.catalog, &table.schema) {
+                    (expected.inserted.names).insert(TableName::new(catalog, schema, &table.name));
+                }
+            }
             // Its commit may record a key.
             self.log.create_protected_tables().await?;
             self.transactions

@@ -115,8 +115,7 @@ impl Transactions {
     ) -> Result<(SkippedAppends, Option<Arc<CommitGuard>>)> {
         let applier = &self.applier;
         if expected.has_unknown_statements {
-            let mut used_tables = expected.get_scanned();
-            used_tables.extend(&expected.get_written());
+            let used_tables = expected.get_scanned_or_written();
             let (skipped, guard) = SkippedAppends::lock_snapshot(applier, &used_tables).await?;
             return Ok((skipped, Some(guard)));
         }
@@ -384,7 +383,7 @@ impl Transaction {
         self.wait(cancellation, writes).await??;
         (self
             .skipped
-            .insert_copies(applier, connection, &footprint.get_scanned()))
+            .insert_copies(applier, connection, &footprint.get_scanned_or_written()))
         .await
     }
 

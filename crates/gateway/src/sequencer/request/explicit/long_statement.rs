@@ -118,7 +118,7 @@ impl ExplicitTransactions {
         self.runtime.crash_point("long_statement.after_query").await;
         let operation = replacement.as_ref().unwrap_or(original);
         entry.phase = self
-            .open_transaction(lease, owner, operation, cancellation)
+            .open_transaction(lease, owner, &[], operation, cancellation)
             .await?;
         if replacement.is_some() {
             let began_at = query.began_at;
