@@ -45,6 +45,8 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [transaction-applies](transaction-applies.md) | Begin a transaction without the appends of busy tables, and read them from private copies |
 | [repeated-keys](repeated-keys.md) | Refuse an upsert that repeats a key, and store one whole source row in a MERGE |
 | [reported-faults](reported-faults.md) | Avoid the faults of DuckDB that public reports describe, only in the statements that trigger them |
+| [table-descriptions](table-descriptions.md) | Describe a simple table from the plan of an UPDATE, without the catalog functions |
+| [long-models](long-models.md) | Move the long first statement of a transaction to a second engine, and let later reads of changed tables conflict |
 | [append-types](append-types.md) | Admit to the append path only rows that DuckDB cannot refuse later |
 | [upserts](upserts.md) | Buffer the engine's WAL writes, and send 1 MiB at a time |
 | [wal-replay](wal-replay.md) | Checkpoint a change that DuckDB cannot replay exactly, before acknowledging it |
