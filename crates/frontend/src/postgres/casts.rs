@@ -10,7 +10,7 @@ use super::parameters::Parameter;
 use super::tokens::{
     Token, TokenKind, find_symbol, is_any, join_tokens, strip_phrase, tokenize_sql,
 };
-use super::type_name::TypeName;
+use super::type_name::{MAX_TYPE_TOKEN_COUNT, TypeName};
 use super::types::{Scalar, Type};
 
 /// Bounds the copying of operands, which is quadratic in the depth of nested casts.
@@ -158,7 +158,9 @@ impl Rewriter<'_, '_> {
         open_index: Option<usize>,
     ) -> Result<Option<(Range<usize>, String)>> {
         let (token, rest) = (&self.tokens[index], &self.tokens[index + 1..]);
-        if self.follows(index, "interval") || strip_phrase(rest, ": : interval").is_some() {
+        if (self.tokens[..index].last()).is_some_and(|previous| previous.is("interval"))
+            || strip_phrase(rest, ": : interval").is_some()
+        {
             check_interval_literal(token)?;
         }
         let (range, operand, target, function);
@@ -179,6 +181,8 @@ impl Rewriter<'_, '_> {
             (range, operand) = (open - 1..index + 2 + name.tokens.len(), open + 1..index);
             (target, function) = (name, self.tokens[open - 1].text);
         } else if token.kind == TokenKind::Word
+            && (rest.iter().take(MAX_TYPE_TOKEN_COUNT))
+                .any(|next| next.kind == TokenKind::String || next.is("["))
             && !is_any(self.tokens[..index].last(), ". : as")
             && let Some(name) = TypeName::parse(&self.tokens[index..])
             && name.scalar != Scalar::Interval

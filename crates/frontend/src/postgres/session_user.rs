@@ -6,6 +6,10 @@ use super::tokens::{CLAUSE_KEYWORDS, is_any, strip_phrase, tokenize_sql};
 
 /// `None` if `sql` has neither.
 pub fn replace_session_user(sql: &str, user_name: &str) -> Option<String> {
+    let is_suffix = |bytes: &[u8]| bytes[0] == b'_' && bytes.eq_ignore_ascii_case(b"_user");
+    if !sql.as_bytes().windows("_user".len()).any(is_suffix) {
+        return None;
+    }
     let tokens = tokenize_sql(sql);
     if !(tokens.iter()).any(|token| is_any(Some(token), "current_user session_user")) {
         return None;

@@ -4,6 +4,8 @@
 pub const CLAUSE_KEYWORDS: &str =
     "from where group having qualify order limit union intersect except";
 
+const MAX_RESERVED_TOKEN_COUNT: usize = 512;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TokenKind {
     /// A keyword, an unquoted identifier or the digits of a number.
@@ -62,7 +64,9 @@ impl Token<'_> {
 }
 
 pub fn tokenize_sql(sql: &str) -> Vec<Token<'_>> {
-    iterate_tokens(sql).collect()
+    let mut tokens = Vec::with_capacity((sql.len() / 3).min(MAX_RESERVED_TOKEN_COUNT));
+    tokens.extend(iterate_tokens(sql));
+    tokens
 }
 
 pub fn iterate_tokens(mut sql: &str) -> impl Iterator<Item = Token<'_>> {
@@ -85,13 +89,32 @@ pub fn join_tokens(tokens: &[Token]) -> String {
 
 /// `words` are separated by spaces.
 pub fn is_any(token: Option<&Token>, words: &str) -> bool {
-    token.is_some_and(|token| words.split(' ').any(|word| token.is(word)))
+    let (Some(token), words) = (token, words.as_bytes()) else {
+        return false;
+    };
+    let text = token.text.as_bytes();
+    // Nearly every token differs from each word in its first byte.
+    let first = text.first().map(u8::to_ascii_lowercase);
+    (0..words.len()).any(|start| {
+        Some(words[start].to_ascii_lowercase()) == first
+            && (start == 0 || words[start - 1] == b' ')
+            && split_words(&words[start..])
+                .next()
+                .is_some_and(|word| word.eq_ignore_ascii_case(text))
+    })
+}
+
+fn split_words(words: &[u8]) -> impl Iterator<Item = &[u8]> {
+    words.split(|byte| *byte == b' ')
 }
 
 /// The tokens after `phrase`, whose tokens are separated by spaces.
 pub fn strip_phrase<'t, 'a>(mut tokens: &'t [Token<'a>], phrase: &str) -> Option<&'t [Token<'a>]> {
-    for text in phrase.split(' ') {
-        tokens = tokens.split_first().filter(|(first, _)| first.is(text))?.1;
+    for word in split_words(phrase.as_bytes()) {
+        let (first, rest) = tokens.split_first()?;
+        tokens = word
+            .eq_ignore_ascii_case(first.text.as_bytes())
+            .then_some(rest)?;
     }
     Some(tokens)
 }

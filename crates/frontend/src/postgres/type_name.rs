@@ -6,6 +6,10 @@ use super::types::{DEFINITIONS, Scalar, Type};
 /// As in `(10, -2)`.
 const MAX_MODIFIER_TOKEN_COUNT: usize = 4;
 
+/// The name, `precision`, `varying`, the modifiers in parentheses, and both phrases on a time zone.
+/// Only the brackets of an array can follow.
+pub const MAX_TYPE_TOKEN_COUNT: usize = 3 + MAX_MODIFIER_TOKEN_COUNT + 2 + 6;
+
 const ALIASES: [(&str, Scalar); 6] = [
     ("int", Scalar::Int4),
     ("float", Scalar::Float8),

@@ -10,6 +10,7 @@ use super::error::{CONNECTION_FAILURE, Error, QUERY_CANCELED, Result, contain_pa
 
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const READ_BYTES: usize = 8 << 10;
+const MAX_KEPT_OUTPUT_BYTES: usize = 16 << 10;
 const FLUSH_BYTES: usize = 128 << 10;
 
 pub struct Wire {
@@ -77,7 +78,8 @@ impl Wire {
 
     pub async fn flush(&mut self) -> Result<()> {
         self.stream.write_all(&self.output).await?;
-        self.output = Vec::new();
+        self.output.clear();
+        self.output.shrink_to(MAX_KEPT_OUTPUT_BYTES);
         Ok(self.stream.flush().await?)
     }
 

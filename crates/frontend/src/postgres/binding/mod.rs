@@ -5,7 +5,7 @@
 //! - Inference takes a backend call, so an execution uses it only for a value that DuckDB could
 //!   read differently from PostgreSQL, or after DuckDB has refused the statement without it.
 //! - No inferred type is kept here, because the next snapshot can have another schema. The backend
-//!   caches descriptions by snapshot.
+//!   caches descriptions by catalog.
 
 mod inference;
 mod probe;
@@ -38,11 +38,13 @@ const MAX_CACHED_BYTES: usize = 256 << 10;
 /// Receives a value and its placeholder.
 type ParameterFormat = fn(&Parameter, &str) -> Result<String>;
 
-/// What a connection knows of the statements whose types it has inferred, by their SQL.
+/// What a connection knows of the statements whose types it has inferred, by [`Template::format_key`].
 #[derive(Default)]
 pub struct ProbeCache {
     entries: BTreeMap<String, CacheEntry>,
     size_bytes: usize,
+    /// An entry may have `needs_all_types`.
+    has_retried_entry: bool,
 }
 
 struct CacheEntry {
@@ -52,18 +54,24 @@ struct CacheEntry {
 }
 
 impl ProbeCache {
-    fn get_or_insert(&mut self, sql: &str, template: &Template) -> Result<&mut CacheEntry> {
-        if (self.entries.get(sql)).is_some_and(|entry| !entry.probe.is_valid_for(template)) {
-            self.entries.remove(sql);
+    fn needs_all_types(&self, template: &Template) -> bool {
+        self.has_retried_entry
+            && (self.entries.get(&template.format_key())).is_some_and(|entry| entry.needs_all_types)
+    }
+
+    fn get_or_insert(&mut self, template: &Template) -> Result<&mut CacheEntry> {
+        let key = template.format_key();
+        if (self.entries.get(&key)).is_some_and(|entry| !entry.probe.is_valid_for(template)) {
+            self.entries.remove(&key);
         }
-        if self.size_bytes > MAX_CACHED_BYTES && !self.entries.contains_key(sql) {
+        if self.size_bytes > MAX_CACHED_BYTES && !self.entries.contains_key(&key) {
             *self = Self::default();
         }
-        Ok(match self.entries.entry(sql.to_owned()) {
+        Ok(match self.entries.entry(key) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let probe = Arc::new(Probe::new(template)?);
-                self.size_bytes += sql.len() + probe.sql.len();
+                self.size_bytes += entry.key().len() + probe.sql.len();
                 entry.insert(CacheEntry {
                     probe,
                     needs_all_types: false,
@@ -120,10 +128,10 @@ impl Binder<'_> {
         parameters: &[Parameter],
         float_scale: FloatScale,
     ) -> Result<Reply> {
-        let needs_all_types =
-            (self.probes.entries.get(sql)).is_some_and(|entry| entry.needs_all_types);
+        let template = create_template(sql, parameters)?;
+        let needs_all_types = self.probes.needs_all_types(&template);
         let error = match self
-            .bind_and_execute(sql, parameters, needs_all_types, float_scale)
+            .bind_and_execute(template, needs_all_types, float_scale)
             .await
         {
             Err(error) if !needs_all_types && error.is_type_mismatch() => error,
@@ -139,24 +147,23 @@ impl Binder<'_> {
             return Err(error);
         }
         let reply = self
-            .bind_and_execute(sql, parameters, true, float_scale)
+            .bind_and_execute(create_template(sql, parameters)?, true, float_scale)
             .await?;
-        self.probes.get_or_insert(sql, &template)?.needs_all_types = true;
+        self.probes.get_or_insert(&template)?.needs_all_types = true;
+        self.probes.has_retried_entry = true;
         Ok(reply)
     }
 
     async fn bind_and_execute(
         &mut self,
-        sql: &str,
-        parameters: &[Parameter],
+        mut template: Template<'_>,
         needs_all_types: bool,
         float_scale: FloatScale,
     ) -> Result<Reply> {
-        let mut template = create_template(sql, parameters)?;
         let needs_type = |slot: &Slot| {
             slot.needs_inference() || (needs_all_types && slot.value.value_type.is_none())
         };
-        self.infer_types(sql, &mut template, needs_type).await?;
+        self.infer_types(&mut template, needs_type).await?;
         let (
             RewrittenSql {
                 mut sql,
@@ -188,7 +195,6 @@ impl Binder<'_> {
     /// Converts the value of each slot for which `needs_type` holds, and of each untyped array.
     async fn infer_types(
         &mut self,
-        sql: &str,
         template: &mut Template<'_>,
         needs_type: impl Fn(&Slot) -> bool,
     ) -> Result<()> {
@@ -207,7 +213,7 @@ impl Binder<'_> {
                 backend: self.backend,
                 context: self.context,
                 template,
-                probe: &self.probes.get_or_insert(sql, template)?.probe.clone(),
+                probe: &self.probes.get_or_insert(template)?.probe.clone(),
                 types: BTreeMap::new(),
                 nanosecond_indexes: BTreeSet::new(),
                 call_count: 0,
@@ -273,7 +279,7 @@ impl Binder<'_> {
     ) -> Result<Option<SchemaRef>> {
         let is_untyped = |slot: &Slot| slot.value.value_type.is_none();
         let mut template = create_template(sql, &create_nulls(types))?;
-        self.infer_types(sql, &mut template, is_untyped).await?;
+        self.infer_types(&mut template, is_untyped).await?;
         // A use that accepts a string, such as `$1 IS NULL`, usually accepts every type.
         template.slots.sort_by_key(|slot| slot.value.is_string());
         for slot in &template.slots {
@@ -285,7 +291,7 @@ impl Binder<'_> {
             unused_type.get_or_insert(Type::TEXT);
         }
         let mut template = create_template(sql, &create_nulls(types))?;
-        self.infer_types(sql, &mut template, is_untyped).await?;
+        self.infer_types(&mut template, is_untyped).await?;
         match self.describe_result(&template, FloatScale::Full).await {
             Err(error) if error.is_product_overflow() => {
                 self.describe_result(&template, FloatScale::Reduced).await

@@ -149,6 +149,22 @@ impl<'a> Template<'a> {
         }
     }
 
+    /// The text without its leading comments and the values of its literal slots. A probe has neither.
+    pub fn format_key(&self) -> String {
+        let (mut key, mut slots) = (String::new(), self.slots.iter().peekable());
+        for (index, token) in self.tokens.iter().enumerate() {
+            let slot = slots.next_if(|slot| slot.token_index == index);
+            key += if index == 0 { "" } else { token.prefix };
+            // No message has a NUL in its SQL.
+            key += if slot.is_some() && token.kind == TokenKind::String {
+                "\0"
+            } else {
+                token.text
+            };
+        }
+        key
+    }
+
     /// Whether running the statement twice has no effect.
     pub fn is_query(&self) -> bool {
         is_any(self.tokens.first(), "select with from values (")
