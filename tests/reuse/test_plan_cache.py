@@ -11,6 +11,7 @@ from tests.reuse.clients import SESSION_CLASSES
 
 # An hour before the clocks of New York go back.
 START = datetime.datetime(2026, 11, 1, 5)
+CLOCKS = ["current_timestamp", "transaction_timestamp()", "localtimestamp"]
 CREATE_READINGS = f"""CREATE OR REPLACE TABLE readings AS SELECT range::INTEGER AS id,
     (range % 100)::TINYINT AS level, 'site' || range % 3 AS site,
     TIMESTAMP '{START}' + to_seconds(range * 7 - 20000) AS time, time AT TIME ZONE 'UTC' AS instant,
@@ -95,19 +96,26 @@ def test_clock_is_a_hole(checker):
 
 
 @pytest.mark.parametrize(
-    ("definition", "expression"),
+    ("definition", "expression", "binding_count"),
     [
-        ("MACRO read_clock() AS epoch_us(now()) + 0", "read_clock()"),
-        ("VIEW clock AS SELECT epoch_us(now()) + 0", "(FROM clock)"),
-        ("MACRO today() AS epoch_us(now()) + 0", "today()"),
+        ("MACRO read_clock() AS epoch_us(now()) + 0", "read_clock()", 1),
+        *(
+            (f"VIEW clock AS SELECT epoch_us({clock}) + {index}", "(FROM clock)", 1)
+            for index, clock in enumerate(CLOCKS)
+        ),
+        ("MACRO read_clock() AS epoch_us(system.main.now()) + 0", "read_clock()", 3),
+        ("MACRO today() AS epoch_us(now()) + 0", "today()", 3),
     ],
 )
-def test_clock_in_a_definition_advances(checker, definition, expression):
+def test_clock_in_a_definition_advances(checker, definition, expression, binding_count):
     checker.apply_statements(f"CREATE {definition}")
-    for _ in range(3):
+    miss_count = get_metric(checker.cluster, "plan_cache_misses_total")
+    for index in range(3):
         start_microseconds = time.time_ns() // 1000
-        sql = f"SELECT {expression}, max(id) FROM readings WHERE recent < now()"
-        assert checker.session.run_query(sql).rows[0][0] >= start_microseconds
+        sql = f"SELECT {expression}, min(id) FROM readings WHERE recent < now() AND id > {index}"
+        ((now, first_id),) = checker.session.run_query(sql).rows
+        assert (now >= start_microseconds, first_id) == (True, index + 1)
+    assert get_metric(checker.cluster, "plan_cache_misses_total") == miss_count + binding_count
     checker.apply_statements("DROP " + " ".join(definition.split()[:2]).removesuffix("()"))
 
 

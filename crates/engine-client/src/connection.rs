@@ -112,6 +112,7 @@ impl ProcessConnection {
             }
             Request::Reader(
                 ReaderRequest::Run { .. }
+                | ReaderRequest::SerializeMarkedPlan { .. }
                 | ReaderRequest::RunPrepared { .. }
                 | ReaderRequest::RunSharedScan(_),
             ) if self.rewritten_query.is_some() => {

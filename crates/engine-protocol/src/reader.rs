@@ -58,6 +58,11 @@ pub enum ReaderRequest {
         /// Requests [`SerializedPlan::marked_query`].
         candidates: Option<Vec<HoleCandidate>>,
     },
+    /// Binds a [`SerializedPlan::marked_query`] of this connection, without the guard.
+    SerializeMarkedPlan {
+        query: MarkedQuery,
+        is_optimized: bool,
+    },
     Fetch,
     RunSharedScan(SharedScan),
     GetSettings,
@@ -90,6 +95,8 @@ pub enum ReaderReply {
     /// Statements without any volatile expression. Equal lists give equal settings and variables.
     Settings(Vec<String>),
     Plan(SerializedPlan),
+    /// The result of `json_serialize_plan`, which describes the error if the query does not bind.
+    MarkedPlan(String),
     /// The rows of each complete output.
     SharedScan(Vec<OutputStatus>),
 }
@@ -138,10 +145,12 @@ pub enum HoleSource {
 }
 
 /// A query in which a volatile marker encloses each hole, so that DuckDB cannot fold it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkedQuery {
-    /// Empty if the query has no hole.
-    pub sql: String,
+    /// `None` if the query has no hole.
+    pub sql: Option<String>,
+    /// A view or a macro reads the clock, so temporary macros mark all reads instead of `sql`.
+    pub shadows_clock: bool,
     /// The indexes of the candidates that it marks, besides the clock.
     pub candidate_indexes: Vec<usize>,
 }

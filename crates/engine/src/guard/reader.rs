@@ -13,6 +13,7 @@ use pagelayer_engine_protocol::types::*;
 use super::builtins::SEQUENCE_FUNCTIONS;
 use super::references::{Reference, References, normalize_name};
 use super::seed::SEED_FUNCTION;
+use super::suspected_faults::phrases::QUALIFIED_CLOCK;
 use super::{ApprovedStatement, Guard};
 use crate::duckdb::{Connection, Statement};
 use crate::sql::TokenCursor;
@@ -89,6 +90,11 @@ impl Guard {
         let has_any_word = |words: &[&str]| words.iter().any(|word| reached.has_word(word));
         Ok(has_any_word(&["timetz", "timetz_byte_comparable"])
             || (has_any_word(&["time", "make_time"]) && has_any_word(&["zone", "timezone"])))
+    }
+
+    /// Whether `sql` may reach a call of a clock function that a temporary macro would not shadow.
+    pub fn has_qualified_clock(&self, connection: &Connection, sql: &str) -> EngineResult<bool> {
+        Ok(self.expand_text(connection, sql)?.has_word(QUALIFIED_CLOCK))
     }
 
     fn expand_text(&self, connection: &Connection, sql: &str) -> EngineResult<References> {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use pagelayer_analysis::CLOCK_FUNCTIONS;
 use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
@@ -85,6 +86,12 @@ fn find_fault_phrase(cursor: &TokenCursor, index: usize, name: &str) -> Option<S
         "cast_to_type" => "date",
         "date_part" | "datepart" if is_qualified => QUALIFIED_DATE_PART,
         "json_serialize_sql" if is_qualified && has_arguments => QUALIFIED_SERIALIZER,
+        _ if has_arguments
+            && is_previous(1, ".")
+            && CLOCK_FUNCTIONS.iter().any(|(other, _)| *other == name) =>
+        {
+            QUALIFIED_CLOCK
+        }
         _ => return None,
     };
     Some(phrase.to_owned())

@@ -7,6 +7,7 @@ pub mod phrases {
     pub const TIMESTAMP_CAST: &str = "::timestamp";
     /// A qualified call bypasses the temporary macro of a workaround.
     pub const QUALIFIED_DATE_PART: &str = "system.date_part";
+    pub const QUALIFIED_CLOCK: &str = "system.now";
     pub const QUALIFIED_SERIALIZER: &str = "system.json_serialize_sql";
     /// A `+` or `-` before anything but a number or an interval literal of one unit.
     pub const OPEN_ADDITION: &str = "+ operand";

@@ -3,6 +3,8 @@
 //! A literal or a parameter is marked only if each of its uses is in an operand of a comparison of a
 //! WHERE clause, outside every select list. It then names no column, and is no ordinal or limit. The
 //! tree also confirms the service's lexing: a literal must have exactly the candidate's bytes.
+//!
+//! If a view or a macro reads the clock, temporary macros with the names of the clock functions mark it.
 
 use std::collections::BTreeMap;
 
@@ -12,13 +14,17 @@ use pagelayer_engine_protocol::types::*;
 use serde_json::Value;
 
 use super::decimal_widening::get_location;
+use super::settings::{capture_settings, restore_settings};
 use crate::catalog::{get_items, parse_json, serialize_query, visit_nodes};
-use crate::duckdb::Connection;
+use crate::duckdb::{Connection, Instance};
 use crate::guard::{Guard, VolatileTables};
 use crate::parameters::{BoundQuery, parse_query, print_query};
 
 /// With more uses of holes, the marked query could be far larger than the client's.
 const MAX_MARKER_COUNT: usize = 256;
+
+/// DuckDB binds each as a call of another clock function.
+const CLOCK_KEYWORDS: [&str; 2] = ["current_timestamp", "localtimestamp"];
 
 pub struct Marker<'a> {
     pub connection: &'a Connection,
@@ -124,6 +130,35 @@ fn replace_node(syntax: &mut Value, pointer: &str, mut replacement: Value) -> Op
     Some(std::mem::replace(node, replacement))
 }
 
+pub fn serialize_marked_plan(
+    instance: &Instance,
+    connection: &Connection,
+    query: &MarkedQuery,
+    is_optimized: bool,
+) -> EngineResult<String> {
+    let sql = format!(
+        "SELECT system.main.json_serialize_plan({}, optimize := {is_optimized})",
+        quote_string(query.sql.as_deref().unwrap_or_default())
+    );
+    if !query.shadows_clock {
+        return Ok(connection.query_value(&sql, &[])?.unwrap_or_default());
+    }
+    // No client's statement may ever see these macros.
+    let private_connection = instance.connect()?;
+    restore_settings(&private_connection, &capture_settings(connection)?)?;
+    for (name, _) in CLOCK_FUNCTIONS
+        .iter()
+        .filter(|(name, _)| !CLOCK_KEYWORDS.contains(name))
+    {
+        let name = quote_identifier(name);
+        let marker = format_marker(Hole::Clock, &format!("system.main.{name}()"));
+        private_connection.run(&format!("CREATE TEMP MACRO {name}() AS {marker}"))?;
+    }
+    Ok(private_connection
+        .query_value(&sql, &[])?
+        .unwrap_or_default())
+}
+
 impl Marker<'_> {
     /// `bound_query` is the query of `plan`, if that has parameters.
     pub fn add_marked_query(
@@ -138,14 +173,17 @@ impl Marker<'_> {
         let Some(syntax) = serialize_query(self.connection, self.sql)? else {
             return Ok(());
         };
-        let uses = self.list_uses(&syntax, candidates);
+        let mut uses = self.list_uses(&syntax, candidates);
         // Both trees have the same shape, apart from the constants that replace parameters.
         let syntax = bound_query.map_or(syntax, |query| query.syntax);
-        if uses.len() > MAX_MARKER_COUNT
-            || (plan.reads_clock && self.has_unmarked_clock(&syntax, &uses)?)
-        {
+        if uses.len() > MAX_MARKER_COUNT {
             return Ok(());
         }
+        let shadows_clock = plan.reads_clock && self.has_unmarked_clock(&syntax, &uses)?;
+        if shadows_clock && !self.can_shadow_clock()? {
+            return Ok(());
+        }
+        uses.retain(|(hole, _)| !shadows_clock || *hole != Hole::Clock);
         let mut candidate_indexes =
             Vec::from_iter(uses.iter().filter_map(|(hole, _)| match hole {
                 Hole::Clock => None,
@@ -153,11 +191,18 @@ impl Marker<'_> {
             }));
         candidate_indexes.sort_unstable();
         candidate_indexes.dedup();
-        plan.marked_query =
-            (self.insert_markers(syntax, &uses, &plan.json)?).map(|sql| MarkedQuery {
-                sql,
-                candidate_indexes,
-            });
+        let sql = match shadows_clock || !uses.is_empty() {
+            true => match self.insert_markers(syntax, &uses, &plan.json)? {
+                None => return Ok(()),
+                sql => sql,
+            },
+            false => None,
+        };
+        plan.marked_query = Some(MarkedQuery {
+            sql,
+            shadows_clock,
+            candidate_indexes,
+        });
         Ok(())
     }
 
@@ -246,6 +291,17 @@ impl Marker<'_> {
         Ok(determinism != Determinism::Deterministic)
     }
 
+    /// Whether the temporary macros would replace each read of the clock, and no macro of a user.
+    fn can_shadow_clock(&self) -> EngineResult<bool> {
+        let names = Vec::from_iter(CLOCK_FUNCTIONS.iter().map(|(name, _)| quote_string(name)));
+        let sql = format!(
+            "SELECT 1 FROM system.main.duckdb_functions() WHERE NOT internal AND system.main.lower(function_name) IN ({})",
+            names.join(", ")
+        );
+        Ok(!self.guard.has_qualified_clock(self.connection, self.sql)?
+            && !self.connection.has_rows(&sql, &[])?)
+    }
+
     fn insert_markers(
         &self,
         mut syntax: Value,
@@ -253,7 +309,7 @@ impl Marker<'_> {
         plan_json: &str,
     ) -> EngineResult<Option<String>> {
         if uses.is_empty() {
-            return Ok(Some(String::new()));
+            return print_query(self.connection, &syntax).map(Some);
         }
         let literal_types = list_literal_types(plan_json);
         // A marker is no literal, so it needs the cast that DuckDB has chosen for the literal.

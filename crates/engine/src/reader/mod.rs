@@ -183,6 +183,18 @@ impl ReaderSession {
                 }
                 ReaderReply::Plan(plan)
             }
+            ReaderRequest::SerializeMarkedPlan {
+                query,
+                is_optimized,
+            } => {
+                let instance = &self.database.instance;
+                ReaderReply::MarkedPlan(markers::serialize_marked_plan(
+                    instance,
+                    connection,
+                    &query,
+                    is_optimized,
+                )?)
+            }
             ReaderRequest::RunSharedScan(scan) => return self.run_shared_scan(&scan),
             ReaderRequest::Fetch => return self.fetch_rows(),
             ReaderRequest::GetSettings => {

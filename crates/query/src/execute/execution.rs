@@ -187,6 +187,21 @@ impl Execution {
         self.buffer_rows(request, inputs, can_buffer).await
     }
 
+    pub async fn serialize_marked_plan(
+        &mut self,
+        query: &MarkedQuery,
+        is_optimized: bool,
+    ) -> Result<String> {
+        let request = ReaderRequest::SerializeMarkedPlan {
+            query: query.clone(),
+            is_optimized,
+        };
+        match self.call(request, &[]).await?.0 {
+            ReaderReply::MarkedPlan(json) => Ok(json),
+            reply => Err(create_reply_error(reply)),
+        }
+    }
+
     pub async fn serialize_plan(
         &mut self,
         query: &Query,

@@ -3,13 +3,9 @@
 //! I28: the stored plan is that of the query with a volatile marker around each hole, so DuckDB has
 //! bound it without their values. With this request's values, it must equal the query's own plan.
 
-use arrow::array::AsArray;
-use arrow::compute::cast;
-use arrow::datatypes::DataType;
 use pagelayer_analysis::{Plan, Result, Unsupported, has_pruned_aggregation};
 use pagelayer_core::Timestamp;
-use pagelayer_engine_protocol::reader::{HoleCandidate, SerializedPlan};
-use pagelayer_engine_protocol::types::quote_string;
+use pagelayer_engine_protocol::reader::{HoleCandidate, MarkedQuery, SerializedPlan};
 use pagelayer_frontend::RequestError;
 
 use super::shape::{HoleSet, Shape};
@@ -19,7 +15,7 @@ use crate::execute::{Execution, Query};
 use crate::plan::analyser::{Analysis, select_settings};
 use crate::plan::constants::Origin;
 use crate::snapshot::Snapshot;
-use crate::statements::{convert_error, query_batch};
+use crate::statements::convert_error;
 
 /// The candidates of each attempt. After the last one, only the clock can be a hole.
 const SELECTIONS: [fn(&HoleCandidate) -> bool; 3] =
@@ -106,12 +102,12 @@ impl Binder<'_> {
         let mut bound = self
             .parse_own_plan(&serialized)
             .map_err(|reason| refuse(holes, reason))?;
-        let Some(marked_sql) = marked.map(|marked| &marked.sql) else {
+        let Some(marked) = marked else {
             return Ok(None);
         };
         let mut marked_json = None;
-        if !marked_sql.is_empty() {
-            let json = marked_json.insert(self.serialize_marked_plan(marked_sql, false).await?);
+        if marked.sql.is_some() {
+            let json = marked_json.insert(self.serialize_marked_plan(marked, false).await?);
             let Ok(mut plan) = parse_plan(json, &serialized) else {
                 return Ok(None);
             };
@@ -128,7 +124,7 @@ impl Binder<'_> {
         }
         if bound.plan.has_undecided_averages() {
             let (json, optimized_json) = match &marked_json {
-                Some(json) => (json, self.serialize_marked_plan(marked_sql, true).await?),
+                Some(json) => (json, self.serialize_marked_plan(marked, true).await?),
                 None => (&serialized.json, self.serialize_optimized_plan().await?),
             };
             bound.plan.decide_averages(json, &optimized_json);
@@ -199,18 +195,15 @@ impl Binder<'_> {
         Ok(serialized.map_err(convert_error)?.json)
     }
 
-    /// If the query does not bind, the result describes the error.
     async fn serialize_marked_plan(
         &mut self,
-        marked_sql: &str,
+        query: &MarkedQuery,
         is_optimized: bool,
     ) -> Result<String> {
-        let sql = format!(
-            "SELECT CAST(system.main.json_serialize_plan({}, optimize := {is_optimized}) AS VARCHAR)",
-            quote_string(marked_sql)
-        );
-        let batch = query_batch(self.execution, sql, None, 1).await?;
-        let texts = cast(batch.column(0), &DataType::Utf8).map_err(convert_error)?;
-        Ok(texts.as_string::<i32>().iter().flatten().collect())
+        (self
+            .execution
+            .serialize_marked_plan(query, is_optimized)
+            .await)
+            .map_err(convert_error)
     }
 }
