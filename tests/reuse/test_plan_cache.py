@@ -174,6 +174,12 @@ def test_other_value_gets_its_own_result(checker, sql, values):
         checker.check_query(sql.format(value))
 
 
+def test_column_may_have_the_name_of_a_clock_function(checker):
+    checker.apply_statements("ALTER TABLE readings RENAME time TO transaction_timestamp")
+    sql = "SELECT count(*) FROM readings WHERE transaction_timestamp > '{}'"
+    assert count_bindings(checker, *map(sql.format, list_times(3, 60))) == 1
+
+
 def test_texts_that_differ_in_fixed_literals_coexist(checker):
     sql = "SELECT level // {}, count(*) FROM readings WHERE time > '{}' GROUP BY 1"
     texts = [sql.format(step, start) for start in list_times(3, 60) for step in range(1, 7)]

@@ -46,7 +46,7 @@ use self::builtins::*;
 use self::expansion::Definitions;
 pub use self::index_types::check_index_after_update;
 use self::plan::Inspector;
-pub use self::reader::VolatileTables;
+pub use self::reader::{CLOCK_WORDS, VolatileTables};
 use self::references::{Reference, References, Scanner};
 use self::seed::{SEED_FUNCTION, check_seed_calls, create_seed_error};
 pub use self::syntax::{check_spelling, get_control_kind, normalize_name};

@@ -28,7 +28,7 @@ const VOLATILE_WORDS: [&str; 5] = [
     "tablesample",
 ];
 /// Those of [`CLOCK_FUNCTIONS`] that need no parenthesis.
-const CLOCK_WORDS: [&str; 3] = ["current_date", "current_timestamp", "localtimestamp"];
+pub const CLOCK_WORDS: [&str; 3] = ["current_date", "current_timestamp", "localtimestamp"];
 
 /// The tables whose generated columns may differ between two reads.
 pub struct VolatileTables(BTreeSet<String>);

@@ -17,7 +17,7 @@ use super::decimal_widening::get_location;
 use super::settings::{capture_settings, restore_settings};
 use crate::catalog::{get_items, parse_json, serialize_query, visit_nodes};
 use crate::duckdb::{Connection, Instance};
-use crate::guard::{Guard, VolatileTables};
+use crate::guard::{CLOCK_WORDS, Guard, VolatileTables};
 use crate::parameters::{BoundQuery, parse_query, print_query};
 
 /// With more uses of holes, the marked query could be far larger than the client's.
@@ -93,18 +93,17 @@ fn visit_positions(
 }
 
 fn is_clock(node: &Value) -> bool {
-    let name = match (node["class"].as_str(), get_items(&node["column_names"])) {
-        (Some("FUNCTION"), _) if get_items(&node["arguments"]).is_empty() => &node["function_name"],
-        (Some("COLUMN_REF"), [name]) => name,
-        _ => return false,
+    let is_named = |name: &Value, other: &str| {
+        name.as_str()
+            .is_some_and(|name| name.eq_ignore_ascii_case(other))
     };
-    let name = name.as_str().unwrap_or_default();
-    // These two are also common names of columns, and are clock functions only with parentheses.
-    let is_column = node["class"] == "COLUMN_REF"
-        && ["now", "today"]
-            .iter()
-            .any(|other| name.eq_ignore_ascii_case(other));
-    !is_column && (CLOCK_FUNCTIONS.iter()).any(|(other, _)| name.eq_ignore_ascii_case(other))
+    match (node["class"].as_str(), get_items(&node["column_names"])) {
+        (Some("FUNCTION"), _) if get_items(&node["arguments"]).is_empty() => {
+            (CLOCK_FUNCTIONS.iter()).any(|(other, _)| is_named(&node["function_name"], other))
+        }
+        (Some("COLUMN_REF"), [name]) => CLOCK_WORDS.iter().any(|other| is_named(name, other)),
+        _ => false,
+    }
 }
 
 /// The type to which DuckDB casts each untyped literal, by its offset in the text.

@@ -79,8 +79,8 @@ impl Binder<'_> {
         shape: &Shape<'_>,
         candidates: Vec<HoleCandidate>,
     ) -> Result<Option<Analysis>> {
-        let refuse = |holes, reason: Unsupported| {
-            (self.cache).insert_entry(shape, holes, Err(reason.clone()), Validity::default());
+        let refuse = |holes, reason: Unsupported, validity| {
+            (self.cache).insert_entry(shape, holes, Err(reason.clone()), validity);
             reason
         };
         let serialized = match self
@@ -89,9 +89,11 @@ impl Binder<'_> {
             .await
         {
             Ok(serialized) => serialized,
-            // The cause can be a value.
+            // The cause can be a value, or can end, as a quarantine does.
             Err(error @ RequestError::Invalid(_)) => {
-                return Err(refuse(HoleSet::default(), convert_error(error)));
+                let mut validity = Validity::default();
+                validity.limit_to_quarter_hour(self.cache.environment.wall_time());
+                return Err(refuse(HoleSet::default(), convert_error(error), validity));
             }
             Err(error) => return Err(convert_error(error)),
         };
@@ -101,7 +103,7 @@ impl Binder<'_> {
         // A refusal needs no proof, because the client's SQL is always right.
         let mut bound = self
             .parse_own_plan(&serialized)
-            .map_err(|reason| refuse(holes, reason))?;
+            .map_err(|reason| refuse(holes, reason, Validity::default()))?;
         let Some(marked) = marked else {
             return Ok(None);
         };
