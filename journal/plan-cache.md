@@ -25,7 +25,7 @@ The marked plan, filled with the request's values, must equal the request's own.
 **Wrong guess:** the request's own optimized plan shows an average's formula. If the statistics rule out its window, the optimizer removes the aggregation, and the next window would get the wrong formula.
 The marked query is optimized instead. The formula then depends only on the tables' NULL flags, which are compared for each snapshot.
 
-DuckDB folds `epoch_ms(now()) - 3600000` to a constant, and the marked plan does not. Integers that derive from a time are therefore evaluated like times. A folded DOUBLE or text fails the proof, and such a query is bound for each request.
+In `epoch_ms(now()) - 3600000`, DuckDB folds the first operand, and the marked plan keeps it. Integers that derive from a time are therefore evaluated like times, which also makes that filter a window. A folded DOUBLE or text fails the proof, and such a query is bound for each request.
 
 The service's lexer is its own, because DuckDB's needs a call to an engine. It gives up on backslashes, dollar quotes and Unicode spaces, and the syntax tree must have a literal with exactly the bytes that it found.
 

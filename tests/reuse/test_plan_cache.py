@@ -82,8 +82,13 @@ def test_parameters_are_holes(reuse_cluster, session_class):
 
 
 def test_clock_is_a_hole(checker):
-    for bound in ("now() - INTERVAL 1 HOUR", "date_trunc('day', now())", "current_date - 1"):
-        sql = f"SELECT epoch_us(now()), count(*) FROM readings WHERE recent >= {bound}"
+    for condition in (
+        "recent >= now() - INTERVAL 1 HOUR",
+        "recent >= date_trunc('day', now())",
+        "recent >= current_date - 1",
+        "epoch_ms(recent) >= epoch_ms(now()) - 3600000",
+    ):
+        sql = f"SELECT epoch_us(now()), count(*) FROM readings WHERE {condition}"
         checker.session.run_query(sql)
         miss_count = get_metric(checker.cluster, "plan_cache_misses_total")
         start_microseconds = time.time_ns() // 1000

@@ -62,13 +62,15 @@ pub struct HourTable {
 }
 
 fn is_constant_time(node: &Expression) -> bool {
-    let is_time = match node.data_type {
-        DataType::Integer("INTEGER" | "BIGINT") => {
-            node.has_node(&|part| part.data_type.is_temporal())
-        }
-        _ => node.data_type.is_temporal(),
+    let is_time = match is_integer(&node.data_type) {
+        true => node.has_node(&|part| part.data_type.is_temporal()),
+        false => node.data_type.is_temporal(),
     };
     is_time && !node.arguments.is_empty() && node.is_constant()
+}
+
+fn is_integer(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Integer("INTEGER" | "BIGINT"))
 }
 
 fn is_timestamp(data_type: &DataType) -> bool {
@@ -292,9 +294,21 @@ impl HourTable {
 impl Plan {
     /// The distinct constant times that DuckDB has not evaluated.
     pub fn list_times(&mut self) -> Result<Vec<ConstantTime>> {
+        self.list_constants(is_constant_time)
+    }
+
+    /// The distinct constant expressions of an integer type. DuckDB's binder folds a time in one, and
+    /// leaves the arithmetic around it.
+    pub fn list_integers(&mut self) -> Result<Vec<ConstantTime>> {
+        self.list_constants(|node| {
+            is_integer(&node.data_type) && !node.arguments.is_empty() && node.is_constant()
+        })
+    }
+
+    fn list_constants(&mut self, matches: fn(&Expression) -> bool) -> Result<Vec<ConstantTime>> {
         let mut times = Vec::<ConstantTime>::new();
         self.visit_expressions(&mut |expression| {
-            expression.visit_outermost(&is_constant_time, &mut |node| {
+            expression.visit_outermost(&matches, &mut |node| {
                 if times.len() <= MAX_TIME_COUNT && times.iter().all(|time| time.0 != *node) {
                     times.push(ConstantTime(node.clone()));
                 }

@@ -82,6 +82,15 @@ impl ConstantEvaluator {
         origin: Origin<'_>,
     ) -> Result<()> {
         let times = plan.list_times()?;
+        self.evaluate_constants(plan, times, origin).await
+    }
+
+    pub async fn evaluate_constants(
+        self: &Arc<Self>,
+        plan: &mut Plan,
+        times: Vec<ConstantTime>,
+        origin: Origin<'_>,
+    ) -> Result<()> {
         let mut values = vec![None; times.len()];
         for (time, value) in times.iter().zip(&mut values).take(MAX_HOUR_TABLE_COUNT) {
             if let Some((request, microseconds)) = time.split_hour() {

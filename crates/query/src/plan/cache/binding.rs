@@ -189,6 +189,17 @@ impl Binder<'_> {
         for plan in [&mut own_plan, &mut filled_plan] {
             self.cache.constants.evaluate_times(plan, origin).await?;
         }
+        if !filled_plan.has_same_operators(&own_plan) {
+            for plan in [&mut own_plan, &mut filled_plan] {
+                let integers = plan.list_integers().unwrap_or_default();
+                // An integer that fails stays as it is.
+                let _ = self
+                    .cache
+                    .constants
+                    .evaluate_constants(plan, integers, origin)
+                    .await;
+            }
+        }
         Ok(filled_plan.has_same_operators(&own_plan))
     }
 
