@@ -87,7 +87,9 @@ def test_sustained_overload_is_refused_with_a_retryable_error(start_cluster, sta
 def test_queries_that_wait_for_pages_do_not_queue_while_cores_are_idle(cluster, stack):
     cluster.execute("CREATE TABLE cold AS SELECT hash(range) AS value FROM range(1000000)")
     cluster.seal()
-    client, sql = QueryClient(cluster), "SELECT max(value % {}) AS remainder FROM cold LIMIT {}"
+    client = QueryClient(cluster)
+    # It is volatile, because a request that waits for partial results gives up its slot.
+    sql = "SELECT max(value % {}) AS remainder FROM cold WHERE random() < 2 LIMIT {}"
     # These runs read no page, and show that the template is short.
     for index in range(3):
         client.send(sql.format(index + 1, 0))
