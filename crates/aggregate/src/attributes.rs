@@ -8,8 +8,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use rustc_hash::FxHashMap;
 
+use crate::ascending::AscendingCodes;
 use crate::dictionary::{Dictionary, Equality};
 use crate::error::Result;
 use crate::times::Span;
@@ -89,15 +89,14 @@ impl Attribute {
     /// The key of the row group and, with a shift, of the bucket. Its columns are the row group's index
     /// and then the first and the last time in the bucket.
     pub fn from_buckets(source_index: usize, spans: &[Span], bucket_shift: Option<u32>) -> Self {
-        let (mut codes_by_bucket, mut buckets) = (FxHashMap::default(), Vec::new());
+        let (mut codes_by_bucket, mut buckets) = (AscendingCodes::new(), Vec::new());
         let codes = Vec::from_iter(spans.iter().map(|span| {
             let bucket = (span.times.zip(bucket_shift)).map(|((first, _), shift)| first >> shift);
             let (first, last) = span.times.unwrap_or_default();
-            let code =
-                *(codes_by_bucket.entry((span.row_group_index, bucket))).or_insert_with(|| {
-                    buckets.push([span.row_group_index.into(), first, last]);
-                    buckets.len() as u32 - 1
-                });
+            let code = codes_by_bucket.encode_key((span.row_group_index, bucket));
+            if code as usize == buckets.len() {
+                buckets.push([span.row_group_index.into(), first, last]);
+            }
             let [_, min, max] = &mut buckets[code as usize];
             (*min, *max) = (first.min(*min), last.max(*max));
             code

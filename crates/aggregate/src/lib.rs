@@ -5,6 +5,7 @@
 //! - Keys are equal as in DuckDB's GROUP BY, and states are ordered as in its `min` and `max`.
 
 mod arrays;
+mod ascending;
 mod attributes;
 mod cubes;
 mod dictionary;

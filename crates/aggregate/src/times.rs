@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use arrow::array::{Array, Int64Array};
-use rustc_hash::FxHashMap;
+
+use crate::ascending::AscendingCodes;
 
 /// From 1973 to 2100, in microseconds. Any other time is a granule by itself.
 ///
@@ -47,7 +48,7 @@ pub struct SpanDictionary {
     bucket_shift: u32,
     granule_seconds: Option<u32>,
     /// By the row group and the start of the span.
-    codes: FxHashMap<(u32, Option<i64>), u32>,
+    codes: AscendingCodes<(u32, Option<i64>)>,
     /// One for each code.
     pub spans: Vec<Span>,
 }
@@ -59,7 +60,7 @@ impl SpanDictionary {
         Self {
             bucket_shift,
             granule_seconds,
-            codes: FxHashMap::default(),
+            codes: AscendingCodes::new(),
             spans: Vec::new(),
         }
     }
@@ -72,14 +73,14 @@ impl SpanDictionary {
     }
 
     fn find_code(&mut self, row_group_index: u32, start: Option<i64>) -> u32 {
-        let entry = self.codes.entry((row_group_index, start));
-        *entry.or_insert_with(|| {
+        let code = self.codes.encode_key((row_group_index, start));
+        if code as usize == self.spans.len() {
             self.spans.push(Span {
                 row_group_index,
                 times: None,
             });
-            self.spans.len() as u32 - 1
-        })
+        }
+        code
     }
 
     /// Appends the code of each of `times`, which are all of one row group, to `output`.

@@ -1,4 +1,4 @@
-//! The statements that compute and merge partial rows. A partial row has keys, then states.
+//! The statements that compute partial rows. A partial row has keys, then states.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -39,8 +39,7 @@ pub struct PartialQuery {
     scan: SelectList,
     /// Aggregates the rows of `scan` again, if those are grouped by minutes.
     regrouping: Option<SelectList>,
-    /// The select list that merges partial rows.
-    merge: SelectList,
+    key_count: usize,
     /// One for each state.
     merge_functions: Vec<MergeFunction>,
     scan_template: LazyTemplate,
@@ -203,10 +202,7 @@ impl PartialQuery {
             conditions: Result::from_iter(conditions.iter().map(Expression::to_sql))?,
             scan,
             regrouping,
-            merge: SelectList {
-                keys: list_input_names(0..keys.len()),
-                states: merge_states(keys.len())?,
-            },
+            key_count: keys.len(),
             merge_functions: states.iter().map(get_native_merge).collect(),
             scan_template: LazyTemplate::new(
                 time_name.map(|name| name.to_string()),
@@ -236,7 +232,7 @@ impl PartialQuery {
     }
 
     pub fn get_key_count(&self) -> usize {
-        self.merge.keys.len()
+        self.key_count
     }
 
     /// How each state merges.
@@ -264,9 +260,7 @@ impl PartialQuery {
 
     /// About the memory that it takes.
     pub fn get_size_bytes(&self) -> usize {
-        let lists = [&self.scan, &self.merge]
-            .into_iter()
-            .chain(&self.regrouping);
+        let lists = [&self.scan].into_iter().chain(&self.regrouping);
         let texts = lists.flat_map(|list| list.keys.iter().chain(&list.states));
         texts
             .chain(&self.conditions)
@@ -326,16 +320,7 @@ impl PartialQuery {
     /// Returns partial rows for each of `leaves`, the rowids of adjacent row groups, and for each bucket of
     /// `2 ^ bucket_shift` stored time values. Before the keys stands the leaf's index. With a time
     /// column, the bucket follows that, and the minimum and maximum time follow the states.
-    pub fn get_fill_sql(
-        &self,
-        table: &TableName,
-        leaves: &[Range<u64>],
-        bucket_shift: u32,
-    ) -> String {
-        self.get_bucket_sql(table, leaves, bucket_shift, TimeRange::ALL)
-    }
-
-    /// Like `get_fill_sql`, for the stored rows in `times`.
+    /// Only the stored rows in `times` count.
     pub fn get_bucket_sql(
         &self,
         table: &TableName,
@@ -355,17 +340,6 @@ impl PartialQuery {
             extremes = vec![("min", &**column), ("max", &**column)];
         }
         self.format_scan(table, conditions, &groups, &extremes)
-    }
-
-    /// Merges the partial rows of `input` that have equal values in a further first column.
-    pub fn get_merge_sql(&self, input: &str) -> String {
-        let SelectList { keys, states } = &self.merge;
-        format!(
-            "SELECT cell, {} FROM {input} AS partials(cell, {}){}",
-            [&**keys, states].concat().join(", "),
-            list_input_names(0..keys.len() + states.len()).join(", "),
-            format_grouping(1 + keys.len())
-        )
     }
 
     /// `groups` precede the keys. `extremes`, each a function and its argument, follow the states.

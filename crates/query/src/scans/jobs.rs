@@ -9,7 +9,7 @@ use super::history::TemplateRecord;
 use super::task::{Grain, ScanOutput};
 
 /// It bounds the select list, and the templates that a crash makes suspects.
-const MAX_SHARED_OUTPUT_COUNT: usize = 256;
+pub const MAX_SHARED_OUTPUT_COUNT: usize = 256;
 
 /// One statement. The numbers are indexes of a task's outputs.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,6 +36,13 @@ impl Job {
     }
 }
 
+/// The rows of edges are selected by one time column, and grouped by exact times. So only the outputs
+/// with equal results of this share a scan.
+pub fn get_edge_column(output: &ScanOutput) -> Option<&String> {
+    let is_edge = matches!(output.grain, Grain::Rows { .. });
+    (output.query.get_scan_template()?.time_column_sql.as_ref()).filter(|_| is_edge)
+}
+
 /// The jobs for the outputs that have a record, to be taken from the end: shared ones first.
 pub fn list_jobs(outputs: &[ScanOutput], records: &[Option<TemplateRecord>]) -> Vec<Job> {
     let (mut jobs, mut groups) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -45,12 +52,10 @@ pub fn list_jobs(outputs: &[ScanOutput], records: &[Option<TemplateRecord>]) -> 
             Some(_) if record.needs_own_sql() => jobs.push(Job::OwnSql(index)),
             None => jobs.push(Job::OwnSql(index)),
             Some(_) if record.is_crash_suspect => jobs.push(Job::create_shared(vec![index])),
-            // The rows of edges are selected by one time column, and grouped by exact times.
-            Some(template) => {
-                let is_edge = matches!(output.grain, Grain::Rows { .. });
-                let edge_column = template.time_column_sql.as_ref().filter(|_| is_edge);
-                groups.entry(edge_column).or_default().push(index);
-            }
+            Some(_) => groups
+                .entry(get_edge_column(output))
+                .or_default()
+                .push(index),
         }
     }
     let chunks = (groups.values()).flat_map(|members| members.chunks(MAX_SHARED_OUTPUT_COUNT));

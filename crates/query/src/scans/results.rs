@@ -39,12 +39,18 @@ impl OutputRows {
         self.batches.is_err()
     }
 
-    /// The first column of the batch has indexes into the row groups of `part`.
-    pub fn add_result(&mut self, part: &Part, result: Result<RecordBatch, ScanError>) {
+    pub fn set_error(&mut self, error: ScanError) {
+        if !self.has_failed() {
+            self.batches = Err(error);
+        }
+    }
+
+    /// The first column of `batch` has indexes into the row groups of `part`.
+    pub fn add_rows(&mut self, part: &Part, batch: RecordBatch) {
         let Ok(batches) = &mut self.batches else {
             return;
         };
-        let add_batch = |batch: RecordBatch| {
+        let add_batch = || {
             let free_row_count = self.free_row_count.checked_sub(batch.num_rows());
             self.free_row_count = free_row_count.ok_or(ScanError::TooManyRows)?;
             // The columns of a decoded batch share one allocation.
@@ -57,13 +63,14 @@ impl OutputRows {
             batches.push(shift_indexes(batch, part.indexes.start).map_err(convert_arrow_error)?);
             Ok(())
         };
-        if let Err(error) = result.and_then(add_batch) {
+        if let Err(error) = add_batch() {
             self.batches = Err(error);
         }
     }
 
-    pub fn finish(self, part_count: usize) -> Result<RecordBatch, ScanError> {
-        let batches = self.batches?;
+    /// It ignores later rows.
+    pub fn finish(&mut self, part_count: usize) -> Result<RecordBatch, ScanError> {
+        let batches = std::mem::replace(&mut self.batches, Err(ScanError::Failed))?;
         assert_eq!(batches.len(), part_count, "I30: each part counts once");
         concat_batches(batches[0].schema_ref(), &batches).map_err(convert_arrow_error)
     }
@@ -98,7 +105,7 @@ mod tests {
             let mut rows = OutputRows::new(max_row_count);
             for indexes in [2..4, 0..2] {
                 let row_ids = Vec::new();
-                rows.add_result(&Part { indexes, row_ids }, Ok(create_batch(vec![0, 1])));
+                rows.add_rows(&Part { indexes, row_ids }, create_batch(vec![0, 1]));
             }
             assert_eq!(rows.finish(2), expected);
         }
