@@ -42,15 +42,21 @@ impl KeyDistribution {
         })
     }
 
-    /// Whether about `row_count` rows are in `range`, if each row group's values are spread evenly.
+    /// Whether about `row_count` rows are in `range`, if each row group's values are spread evenly over
+    /// its [`estimate_range`].
     fn has_rows(&self, range: TimeRange, row_count: f64) -> bool {
-        let measure = |range: TimeRange| range.max.abs_diff(range.min) as f64 + 1.0;
+        let measure = |range: TimeRange| match range.is_empty() {
+            true => 0.0,
+            false => range.max.abs_diff(range.min) as f64 + 1.0,
+        };
         let mut missing_count = row_count;
         self.layouts.iter().any(|layout| {
             let mut indexes = layout
                 .find_row_groups(|_, bounds| !convert_bounds(bounds).intersect(range).is_empty());
             indexes.any(|index| {
-                let values = convert_bounds(layout.columns[0].chunks[index].bounds);
+                let get_range =
+                    |index: usize| convert_bounds(layout.columns[0].chunks[index].bounds);
+                let values = estimate_range(get_range(index), index.checked_sub(1).map(get_range));
                 missing_count -= layout.row_groups[index].row_count as f64
                     * measure(values.intersect(range))
                     / measure(values);
@@ -85,6 +91,17 @@ impl KeyDistribution {
     }
 }
 
+/// Where most values of a row group are: after those of the row group before it. One late row lowers
+/// its minimum by any amount.
+fn estimate_range(bounds: TimeRange, previous: Option<TimeRange>) -> TimeRange {
+    match previous {
+        Some(previous) if previous.max < bounds.max => {
+            bounds.intersect(TimeRange::new(previous.max + 1, i64::MAX))
+        }
+        _ => bounds,
+    }
+}
+
 /// Selects the same values within `bounds` as `window`, but has no end that excludes none of them.
 pub fn remove_idle_ends(window: &TimeSet, bounds: Bounds) -> TimeSet {
     let inner = window.intersect(&TimeRange::new(bounds.min, bounds.max).into());
@@ -107,6 +124,21 @@ pub fn remove_idle_ends(window: &TimeSet, bounds: Bounds) -> TimeSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn late_row_does_not_widen_the_estimated_range() {
+        let estimate = |previous_max: Option<i64>| {
+            estimate_range(
+                TimeRange::new(5, 200),
+                previous_max.map(|max| TimeRange::new(0, max)),
+            )
+        };
+        assert_eq!(estimate(Some(100)), TimeRange::new(101, 200));
+        assert_eq!(
+            [None, Some(2), Some(200)].map(estimate),
+            [TimeRange::new(5, 200); 3]
+        );
+    }
 
     #[test]
     fn only_ends_beyond_the_bounds_are_removed() {
