@@ -1,5 +1,7 @@
 """Generates row lists, lookups and percentiles: queries that a short scan can answer."""
 
+from random import Random
+
 from tests.reuse.queries import Query, split_items
 
 SOURCES = ["events"] * 4 + ["partitioned", "selected", "combined", "archive.events"]
@@ -27,27 +29,46 @@ LOOKUPS = """id = {0}; id = {0}; {0} = id; id = '{0}'; id IN ({0}, {1}); id IN (
 PERCENTILES = """quantile_disc(id, 0.07); quantile_disc(id, 0.07::DOUBLE); median(charge)
     percentile_disc(0.29) WITHIN GROUP (ORDER BY id DESC); quantile_cont(charge, 0.95)
     quantile_disc(id, [0.14, 0.57])::VARCHAR; quantile_cont(width, 0.35)"""
+ROW_LIST_COUNT = 4
+
+
+def format_filtered_source(generator, random, key):
+    """`random` chooses all but the window's bounds."""
+    source = random.choice(JOINS).format(random.choice(SOURCES))
+    conditions = [f"({random.choice(split_items(FILTERS))})"]
+    if random.random() < 0.8:
+        if key.startswith(("time", "instant", "day", "epoch")):
+            conditions.append(generator.format_window(key))
+        else:
+            conditions.append(f"id <= {generator.random.randrange(generator.data.next_id + 500)}")
+    return f"{source} WHERE {' AND '.join(conditions)}"
+
+
+def create_row_list(generator):
+    """Until rows are added, a few lists recur with other windows, and so can share a result."""
+    random = Random(f"{generator.data.next_id} {generator.random.randrange(ROW_LIST_COUNT)}")
+    key, limit = random.choice(SORT_KEYS), random.choice(["1", "20", "20", "5 OFFSET 2100"])
+    order = f"{key} {random.choice(DIRECTIONS)}, id, label, charge"
+    source = format_filtered_source(generator, random, key)
+    return f"SELECT id, label, charge FROM {source} ORDER BY {order} LIMIT {limit}"
+
+
+def create_lookup(generator):
+    random = generator.random
+    ids = [random.randrange(-5, generator.data.next_id + 5) for _ in range(2)]
+    source = random.choice(JOINS).format(random.choice(SOURCES))
+    condition = random.choice(split_items(LOOKUPS)).format(*ids)
+    return f"SELECT id, label, charge FROM {source} WHERE {condition}"
+
+
+def create_percentile(generator):
+    random = generator.random
+    source = format_filtered_source(generator, random, random.choice(SORT_KEYS))
+    return f"SELECT {random.choice(split_items(PERCENTILES))} FROM {source}"
 
 
 def create_short_query(generator):
-    random = generator.random
     generator.parameters = []
-    source = random.choice(JOINS).format(random.choice(SOURCES))
-    kind = random.choice(["rows", "rows", "rows", "lookup", "percentile"])
-    if kind == "lookup":
-        ids = [random.randrange(-5, generator.data.next_id + 5) for _ in range(2)]
-        condition = random.choice(split_items(LOOKUPS)).format(*ids)
-        sql = f"SELECT id, label, charge FROM {source} WHERE {condition}"
-        return Query(sql, [], is_ordered=False)
-    key, conditions = random.choice(SORT_KEYS), [f"({random.choice(split_items(FILTERS))})"]
-    if random.random() < 0.7:
-        column = key if key.startswith(("time", "instant", "day", "epoch")) else "time"
-        conditions.append(generator.format_window(column))
-    source += f" WHERE {' AND '.join(conditions)}"
-    if kind == "percentile":
-        sql = f"SELECT {random.choice(split_items(PERCENTILES))} FROM {source}"
-        return Query(sql, generator.parameters, is_ordered=False)
-    limit = random.choice(["1", "20", "20", "5 OFFSET 2100"])
-    order = f"{key} {random.choice(DIRECTIONS)}, id, label, charge"
-    sql = f"SELECT id, label, charge FROM {source} ORDER BY {order} LIMIT {limit}"
-    return Query(sql, generator.parameters, is_ordered=True)
+    create_sql = generator.random.choice([create_row_list] * 3 + [create_lookup, create_percentile])
+    sql = create_sql(generator)
+    return Query(sql, generator.parameters, is_ordered=create_sql is create_row_list)
