@@ -11,6 +11,8 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [query-analysis](query-analysis.md) | Analyse DuckDB's bound plan, in types that reject anything unknown |
 | [plan-cache](plan-cache.md) | Keep bound plans with holes that a volatile marker proves, and evaluate a sliding bound once an hour |
 | [row-group-fingerprints](row-group-fingerprints.md) | Identify a row group by a hash of its content, from an exact parser of DuckDB's metadata |
+| [slices](slices.md) | Let long-lived engines read chosen row groups through a small DuckDB file that the mount serves |
+| [short-scans](short-scans.md) | Run row lists, lookups and short windows on slices, and narrow a row list's window |
 | [partial-results](partial-results.md) | Keep partial aggregates of row groups, and scan only new rows and the edges of a window |
 | [reuse-elsewhere](reuse-elsewhere.md) | What 0.3.0 costs the queries that gain nothing from reuse |
 | [time-zone-rewrites](time-zone-rewrites.md) | Convert a filter's bound to stored values, instead of converting each row |
