@@ -139,3 +139,20 @@ def test_variable_of_the_clock_is_computed_each_time(cluster):
     sql = "SET VARIABLE start = now(); SELECT epoch_us(getvariable('start'))"
     values = [QueryClient(cluster).query_value(sql) for _ in range(3)]
     assert values == sorted(set(values))
+
+
+def test_failure_of_a_worker_reveals_no_message_of_the_engine(start_cluster):
+    """The cause can be another token's statement, and can name the secret path of its slice."""
+    cluster = start_cluster("--query-arg=--reuse-min-rows=0")
+    cluster.execute("CREATE TABLE visits AS SELECT range % 15000 AS id FROM range(100000)")
+    cluster.seal()
+    sql = """WITH counts AS (SELECT id, count(*) FROM visits GROUP BY id)
+        SELECT repeat(first.id::VARCHAR, 50), second.id FROM counts AS first, counts AS second"""
+    with QueryClient(cluster).connect_postgres() as connection:
+        rows = connection.cursor().stream(sql)
+        next(rows)
+        for process in cluster.get_process_tree("query-0")[1:]:
+            process.kill()
+        with pytest.raises(psycopg.Error, match=r"^the request worker failed$"):
+            list(rows)
+    assert "a worker has failed" in cluster.read_log("query-0")

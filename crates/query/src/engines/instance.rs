@@ -295,13 +295,17 @@ impl Instance {
         Err(match error.kind {
             EngineErrorKind::Fatal => {
                 self.crash_recorder.record_failure(&error).await;
-                let lease_error = match &self.snapshot {
-                    Some(snapshot) => snapshot.recheck_lease().await.err(),
-                    None => None,
+                let reason = match &self.snapshot {
+                    Some(snapshot) => (snapshot.recheck_lease().await.err()).unwrap_or_else(|| {
+                        RequestError::Unavailable(format!("{} failed: {error}", self.id))
+                    }),
+                    // I25: every client of a worker gets this, and `error` can have a slice's secret path.
+                    None => {
+                        tracing::warn!(engine = %self.id, %error, "a worker has failed");
+                        RequestError::Unavailable(format!("{} failed", self.id))
+                    }
                 };
-                self.kill(lease_error.unwrap_or_else(|| {
-                    RequestError::Unavailable(format!("{} failed: {error}", self.id))
-                }))
+                self.kill(reason)
             }
             _ => error.into(),
         })
