@@ -122,6 +122,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [simulation](simulation.md) | Simulate each process in a paused runtime of its own, under one scheduler |
 | [history-checker](history-checker.md) | Check the promises on real processes under faults, and test the checker with planted bugs |
 | [rolling-upgrade](rolling-upgrade.md) | Rename the old installation instead of replacing its files, and check the upgrade with every client |
+| [independent-check-refresh](independent-check-refresh.md) | The independent check of the plan cache, cells, shared scans and slices: its cases, its two findings and the changed tests |
 | [promise-check-0.3.1](promise-check-0.3.1.md) | The checks of release 0.3.1, and what its fixes cost |
 | [promise-check-0.3.0](promise-check-0.3.0.md) | The independent check of release 0.3.0: its rounds, experiments and findings |
 | [contradictions](contradictions.md) | Settle each disagreement between the documents of 0.3.0 for the stronger promise |
