@@ -129,6 +129,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [differential-test](differential-test.md) | Generate SQL from embedded DuckDB's catalog, and compare the gateway with it |
 | [reuse-differential](reuse-differential.md) | Compare reused answers exactly with embedded DuckDB on the same snapshot |
 | [restored-tests](restored-tests.md) | Restore each loosened test, or replace it with one that asserts no speed |
+| [independent-check-writes](independent-check-writes.md) | Read each new mechanism of the write path against its invariant, and build the case that it misses |
 | [changed-tests](changed-tests.md) | Check each changed test independently, and reopen what remains of fixed bugs |
 | [request-fuzzing](request-fuzzing.md) | Fuzz a running cluster with raw protocol messages |
 

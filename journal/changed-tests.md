@@ -105,3 +105,21 @@ Each verdict of [restored-tests](restored-tests.md) was compared with the origin
 | Crashes and refusals in the differential test | Stricter. Existing seeds gain faults: a crash point beside a held transaction, which was skipped, now kills the gateway |
 | Old snapshots in the history checker | Stricter |
 | Seeds of the history checker | Unchanged since 85ab03af. The fault injector, the rounds' arguments and the list of tasks are the same, and no random draw was added or moved. The clients only record more |
+
+## Tests that the fixes after 0.3.1 changed
+
+A model that wrote none of these fixes compared each changed test with its form in release 0.3.1, and ran the restored ones.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `test_proxy_repeats_http_write` | A case with `option forwardfor` was added, and both waits end when the write does | **Weaker than it looked**: that write is refused before the fault, and any other error passed too. It now requires the refusal's text and no change. A new case has a key, meets the fault, and must be stored once. The original stays an expected failure |
+| `test_table_restore_refuses_expired_keys` | The key `job-1` became `random-1` | **Needlessly weaker**. The named key is restored, with `--max-expired-idempotency-keys=0` |
+| `test_rerun_after_the_key_retention_writes_twice` | Repeats the write until it is no duplicate, without seals | As strict about the rows. `tests/test_repeated_writes.py` has the seals and failovers |
+| `tests/test_outcomes.py` | Keeps no expired key | As strict: only the header `idempotency-key-age` can then cause the refusal, as before |
+| `test_failed_rollback_script_keeps_its_settings` | Requires `not_applied` | Stricter |
+| `test_http_row_of_strings_compares_as_text` | Eight conditions were dropped | **Needlessly weaker**. `tests/test_http_parameters.py` has them again: refused without a cast, and matching with it |
+| `test_http_update_changes_kept_values`, `test_http_row_takes_the_types_of_one_list_item` | Deleted | **Needlessly weaker**: their passing cases had no replacement. Restored in that file |
+| `test_http_assigned_comparison_compares_text`, `test_http_insert_select_changes_the_value`, and the other `test_http_*` and `test_json_*` files | Deleted, or given casts | As strict for the new rule: each form is refused without a cast |
+| `tests/test_limited_tokens.py` | HTTP gets `(SELECT ?)` for `[?]` | As strict: the parameter has no type in either form, and Flight gets the original |
+| `test_load_mistakes_headers_and_totals`, `test_load_guesses_numbers_and_separators` | Three expected failures now assert the present result | Not fixes: the manual now states both rules |
+| `crates/engine/tests/engine/files.rs` | Expects `1.10` instead of `1.1` | Stricter: the values are those of the file. It had failed since that fix |

@@ -7,6 +7,7 @@ import contextlib
 import datetime
 
 import pytest
+from adbc_driver_manager import Error as FlightError
 from pagelayer import Reader
 
 from harness.query import QueryClient
@@ -166,3 +167,15 @@ def test_gateway_stores_the_right_times(fault_cluster):
         ("2027-01-04 10:00:00+00",),
         (MARCH_END,),
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=FlightError, reason="stored expressions bind the macro of +")
+@pytest.mark.parametrize("item", ["CHECK (id + 1 > 0)", "n INT AS (id + 1)", "n INT DEFAULT 1 + 2"])
+def test_mixed_interval_is_stored_beside_stored_arithmetic(shared_cluster, table_name, item):
+    time = "TIMESTAMPTZ '2026-01-31 00:00:00+00'"
+    shared_cluster.execute(
+        f"CREATE TABLE {table_name} (id INT, time TIMESTAMPTZ, {item})",
+        f"INSERT INTO {table_name} (id, time) SELECT 1, {time} + INTERVAL '1 day -1 hour'",
+    )
+    sql = f"SELECT time = {time} + INTERVAL 23 HOURS FROM {table_name}"
+    assert shared_cluster.execute(sql) == [(True,)]

@@ -155,6 +155,7 @@ Each comes from reading, or from one run. None has a test.
 | 2 | availability-4 | [A failover beside a long transaction stops writes until the whole WAL is replayed](large-wal-stops-writes-after-failover.md) |
 | 2 | availability-6 | [One statement's memory fails other clients' commits and connections](memory-of-one-statement-fails-others.md) |
 | 2 | new | [Large values in mostly empty lists fail each checkpoint, and then halt the database](sparse-list-of-documents-fails-checkpoints.md) |
+| 3 | new | [The workaround for intervals fails a write to a table with arithmetic in its definition](interval-workaround-fails-stored-expressions.md) |
 | 3 | new | [With a storage version before 1.4, a new cluster's backup supersedes the lost cluster's after one early write](early-job-supersedes-backups-of-an-old-format.md) |
 | 3 | new | [An index that DuckDB 1.5 adds to an exported file admits duplicates after an import](exported-file-keeps-old-index-keys.md) |
 | 3 | new | [A DELETE that runs out of memory leaves rows that cannot be deleted](failed-delete-leaves-undeletable-rows.md) |

@@ -6,7 +6,7 @@
 - Status: open
 - Found by: a model that read public bug reports
 - Test: `tests/test_repeated_keys.py`
-- Known issue: An upsert in a trigger or a WITH clause, or with a random source, keeps only the first row of a repeated key, as DuckDB does. Keep one row of each key with QUALIFY.
+- Known issue: An upsert in a trigger or a WITH clause, with a write in its own WITH clause, or with a random source, keeps only the first row of a repeated key, as DuckDB does. Keep one row of each key with QUALIFY.
 
 ## Cause
 
