@@ -145,6 +145,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [target-load](target-load.md) | Runs of the target load, faults and capacity on 60 hosts |
 | [target-load-0.3.0](target-load-0.3.0.md) | The same for release 0.3.0, with long-window dashboards |
 | [time-profile](time-profile.md) | Each phase of that load beside its hardware limit: its tail, and what the machines did meanwhile |
+| [refresh-path-profile](refresh-path-profile.md) | Where the time goes on the new refresh path |
 | [careless-jobs](careless-jobs.md) | Runs of the freight load beside an interfering job |
 | [soak](soak.md) | Hours of load with faults |
 | [measurements-0.1.0](measurements-0.1.0.md) | The figures of release 0.1.0 |
