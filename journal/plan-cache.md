@@ -35,3 +35,31 @@ A statement with a time zone function binds again at each execution, so preparin
 One statement therefore evaluates an expression at both ends of each minute of an hour. Two ends do not prove the values between them: `time_bucket` with a width just below a minute looks like a shift.
 So each step is classified as a move or a truncation, and its own ends must show that. An ISO literal is split before its minutes, and DuckDB still parses it.
 
+## The clock in a definition
+
+No marker can enclose a `now()` in a view. Temporary macros with the clock functions' names can, because DuckDB resolves a view's functions in the temporary schema first. They exist only on a private connection.
+They would miss `system.main.now()`, and would hide a user's macro of such a name, so those two cases are bound for each request.
+
+## Statements around a panel
+
+Drivers prepare each text, and the PostgreSQL port describes a probe for each literal with fractional seconds. Descriptions were kept for one snapshot, so each seal still needed its engine. They now have the plan's key.
+So do `BEGIN`, `COMMIT`, a `SET` of a literal, and the split of a script that starts with one. A text with both parameters and a sliding literal is still described for each value, because its description has no plan's key.
+
+## Measurements
+
+On four cores of a machine with a load average above 100, so the figures are CPU time.
+
+| What | Method | Result |
+| --- | --- | --- |
+| From a request to its completed plan | `perf` on `panels --quick --jobs 12 --rows-per-second 8000`, at 40 refreshes a second, one run | 0.044 ms a panel: the key 0.008, filling the holes 0.013, times and checks 0.017 |
+| Bindings | The same run | 306 in the first view, 2 in the second, and none for 1,606 panels over three seals |
+| Statements for bounds | The same | 3 for those 1,606 panels |
+| A first request, service and engines | 150 panels of the mix on empty tables, serially | 13 to 15 ms, against 9.6 in 0.3.1 (one run). It includes the proof and the other changes of the refresh path |
+| The PostgreSQL port's rewriting | `perf` on those panels, three alternating runs | 42 to 47 µs a panel before, 24 to 29 after |
+| A panel that is cached by its text | The service's CPU for those panels | 0.11 to 0.26 ms before, 0.13 to 0.19 after, and 0.11 to 0.14 in 0.3.1. The noise exceeds the differences |
+
+The port's gain comes from keying its probes without their literals, and from comparing words as bytes. Proving holes only at a text's second miss would spare one-off queries about 4 ms, but each dashboard would then be bound twice.
+
+Under load, the service spent 0.85 ms on a panel. About 0.13 of that was glibc's allocator, and 0.09 printing and decomposing the filled plan, which could be kept for each plan.
+
+Each of the planted faults in the key, the markers, the NULL flags and the hour tables was found. Omitting an integer's range class changed no answer, because the narrower cast fails and the client's SQL runs; a test counts the bindings instead.

@@ -185,6 +185,11 @@ def test_column_may_have_the_name_of_a_clock_function(checker):
     assert count_bindings(checker, *map(sql.format, list_times(3, 60))) == 1
 
 
+def test_integer_that_needs_a_wider_type_gets_its_own_plan(checker):
+    sql = "SELECT sum(id) FROM readings WHERE level <= {}"
+    assert count_bindings(checker, *map(sql.format, (5, 127, 128, 255))) == 2
+
+
 def test_texts_that_differ_in_fixed_literals_coexist(checker):
     sql = "SELECT level // {}, count(*) FROM readings WHERE time > '{}' GROUP BY 1"
     texts = [sql.format(step, start) for start in list_times(3, 60) for step in range(1, 7)]
@@ -262,10 +267,10 @@ def test_average_follows_the_statistics(checker):
 
 
 def test_unused_join_returns_with_a_duplicate_key(checker):
-    checker.apply_statements("CREATE OR REPLACE TABLE sites AS SELECT 'site1' AS name")
+    checker.apply_statements("CREATE OR REPLACE TABLE sites (name) AS VALUES ('site1'), ('site2')")
     sql = "SELECT count(*) FROM readings LEFT JOIN sites ON site = name WHERE id > {}"
     checker.check_query(sql.format(1))
-    checker.apply_statements("INSERT INTO sites FROM sites")
+    checker.apply_statements("UPDATE sites SET name = 'site1'")
     assert count_bindings(checker, *map(sql.format, (2, 3))) == 0
 
 
