@@ -20,6 +20,8 @@ The marked plan, filled with the request's values, must equal the request's own.
 - It binds in `LIMIT` and in a select list, where a literal names the column. So only operands of WHERE comparisons are marked, in DuckDB's syntax tree.
 - `date_part` accepts a volatile part, but chooses its result type by a constant one. So no hole may give a function a text or an interval.
 - A marker is no untyped literal. It gets the cast that DuckDB chose for the literal.
+  **Wrong guess:** the literal's offset identifies that cast. A view's constants have offsets in the view's own text, so with 600 dashboards a time got a view's cast to BIGINT, and the proof failed.
+  A cast to DATE would have passed it at midnight, and given wrong answers later. Only a comparison's direct operand now gets a cast, found by its position and its text, and only if all matches agree.
 - An integer literal takes any type that holds it, so the key has its range class. Decimal and negative literals are no holes.
 
 **Wrong guess:** the request's own optimized plan shows an average's formula. If the statistics rule out its window, the optimizer removes the aggregation, and the next window would get the wrong formula.

@@ -190,6 +190,16 @@ def test_integer_that_needs_a_wider_type_gets_its_own_plan(checker):
     assert count_bindings(checker, *map(sql.format, (5, 127, 128, 255))) == 2
 
 
+@pytest.mark.parametrize("cast", ["", "::TIMESTAMP"])
+def test_literal_at_the_position_of_a_constant_of_a_view_keeps_its_type(checker, cast):
+    """As a DATE, the first value would give the same bound, and the second another."""
+    conditions = " AND ".join(f"time::DATE <> '202{digit}-11-01 00:00:00'" for digit in range(5))
+    checker.apply_statements(f"CREATE OR REPLACE VIEW dated AS FROM readings WHERE {conditions}")
+    for length in range(45):
+        sql = f"SELECT count(*) FROM dated WHERE{' ' * length} time >= '2026-11-01 {{}}'{cast}"
+        assert count_bindings(checker, sql.format("00:00:00"), sql.format("05:00:00")) == 1
+
+
 def test_texts_that_differ_in_fixed_literals_coexist(checker):
     sql = "SELECT level // {}, count(*) FROM readings WHERE time > '{}' GROUP BY 1"
     texts = [sql.format(step, start) for start in list_times(3, 60) for step in range(1, 7)]

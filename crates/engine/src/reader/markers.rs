@@ -6,7 +6,7 @@
 //!
 //! If a view or a macro reads the clock, temporary macros with the names of the clock functions mark it.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use pagelayer_analysis::{CLOCK_FUNCTIONS, Hole, format_marker, format_type};
 use pagelayer_engine_protocol::reader::*;
@@ -106,17 +106,22 @@ fn is_clock(node: &Value) -> bool {
     }
 }
 
-/// The type to which DuckDB casts each untyped literal, by its offset in the text.
-fn list_literal_types(plan_json: &str) -> BTreeMap<u64, String> {
-    let mut types = BTreeMap::new();
-    visit_nodes(&parse_json(plan_json).unwrap_or_default(), &mut |node| {
+/// The types to which `plan` casts a constant with the position and the text of the syntax node `literal`.
+/// A view's or a macro's constants have positions in their own text, so one of those can match too.
+fn list_literal_types(plan: &Value, literal: &Value) -> BTreeSet<Option<String>> {
+    let (location, mut types) = (get_location(literal), BTreeSet::new());
+    let has_text = |value: &Value| match value {
+        Value::String(text) => literal["literal"]["text"] == *text,
+        number => literal["literal"]["text"] == *number.to_string().as_str(),
+    };
+    visit_nodes(plan, &mut |node| {
         if let [operand] = get_items(&node["children"])
             && node["type"] == "OPERATOR_CAST"
             && operand["type"] == "VALUE_CONSTANT"
-            && let Some((offset, _)) = get_location(operand)
-            && get_location(node) == get_location(operand)
+            && [node, operand].map(get_location) == [location; 2]
+            && has_text(&operand["value"]["value"])
         {
-            types.extend(format_type(&node["return_type"]).map(|name| (offset, name)));
+            types.insert(format_type(&node["return_type"]));
         }
     });
     types
@@ -310,22 +315,26 @@ impl Marker<'_> {
         if uses.is_empty() {
             return print_query(self.connection, &syntax).map(Some);
         }
-        let literal_types = list_literal_types(plan_json);
-        // A marker is no literal, so it needs the cast that DuckDB has chosen for the literal.
+        let plan = parse_json(plan_json).unwrap_or_default();
+        // A marker is no untyped literal, so as a comparison's operand it needs the literal's implicit cast.
         let format_typed_marker = |(hole, pointer): &(Hole, String)| {
-            let constant = syntax
-                .pointer(pointer)
-                .filter(|node| node["class"] == "CONSTANT");
-            let marker = format_marker(*hole, "NULL");
-            match (constant.and_then(get_location))
-                .and_then(|(offset, _)| literal_types.get(&offset))
-            {
-                Some(name) => format!("CAST({marker} AS {name})"),
-                None => marker,
+            let (node, marker) = (syntax.pointer(pointer)?, format_marker(*hole, "NULL"));
+            let is_in_cast_or_call =
+                pointer.ends_with("/child") || pointer.ends_with("/expression");
+            if node["class"] != "CONSTANT" || is_in_cast_or_call {
+                return Some(marker);
+            }
+            match &*Vec::from_iter(list_literal_types(&plan, node)) {
+                [] => Some(marker),
+                [Some(name)] => Some(format!("CAST({marker} AS {name})")),
+                _ => None,
             }
         };
-        let markers = self
-            .parse_expressions(&Vec::from_iter(uses.iter().map(format_typed_marker)).join(", "))?;
+        let Some(markers) = Option::<Vec<_>>::from_iter(uses.iter().map(format_typed_marker))
+        else {
+            return Ok(None);
+        };
+        let markers = self.parse_expressions(&markers.join(", "))?;
         for ((_, pointer), marker) in uses.iter().zip(markers) {
             let cast_suffix = if marker["class"] == "CAST" {
                 "/child"
