@@ -40,6 +40,8 @@ const MAX_MERGED_ROW_COUNT: usize = 2_000_000;
 const MAX_INLINE_ROW_COUNT: usize = 32_768;
 /// Merging a partial row costs as much as scanning this many stored rows.
 const PARTIAL_ROW_COST: u64 = 3;
+/// So does joining a row of a dimension, once for the new rows and once for the edge.
+const JOINED_ROW_COST: u64 = 4;
 
 /// The request for which partial rows are computed.
 #[derive(Clone, Copy)]
@@ -67,6 +69,26 @@ fn count_window_rows(tables: &[TableVersion], scan: &FactScan, max_row_count: u6
     let count_rows =
         |table: &TableVersion| table.tree.count_rows(scan.window.get_hull(), max_row_count);
     tables.iter().map(count_rows).sum()
+}
+
+/// Each scan of a template, also of a few new rows, reads all rows of the tables that it joins.
+async fn check_join_cost(
+    snapshot: &Snapshot,
+    tables: &[TableVersion],
+    scan: &FactScan,
+) -> Result<()> {
+    let mut cost = 0;
+    for read in scan.query.get_dimensions() {
+        let catalog = snapshot.get_catalog().await.map_err(convert_error)?;
+        let table = catalog.find_table(&read.table.schema, &read.table.name);
+        cost += table.map_or(0, |table| table.row_count) * JOINED_ROW_COST;
+    }
+    match cost > 0 && count_window_rows(tables, scan, cost) < cost {
+        true => Err(Unsupported(format!(
+            "its joined tables have more than 1 row for each {JOINED_ROW_COST} of the window"
+        ))),
+        false => Ok(()),
+    }
 }
 
 impl Cells {
@@ -141,6 +163,9 @@ impl Cells {
             return Err(Unsupported(
                 "the window has fewer rows than --reuse-min-rows".to_owned(),
             ));
+        }
+        if self.min_row_count > 0 {
+            check_join_cost(snapshot, &tables, scan).await?;
         }
         let template = self.find_template(snapshot, scan, settings).await?;
         let now = get_current_instant();
