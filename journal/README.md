@@ -14,6 +14,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [slices](slices.md) | Let long-lived engines read chosen row groups through a small DuckDB file that the mount serves |
 | [short-scans](short-scans.md) | Run row lists, lookups and short windows on slices, and narrow a row list's window |
 | [partial-results](partial-results.md) | Keep partial aggregates of row groups, and scan only new rows and the edges of a window |
+| [shared-scan](shared-scan.md) | Scan a row group once for all templates, with DuckDB's expressions for each distinct value and native cubes |
 | [reuse-elsewhere](reuse-elsewhere.md) | What 0.3.0 costs the queries that gain nothing from reuse |
 | [time-zone-rewrites](time-zone-rewrites.md) | Convert a filter's bound to stored values, instead of converting each row |
 | [shared-work](shared-work.md) | Forward a query to two owners, and copy partial results on demand |

@@ -1,6 +1,6 @@
 //! The shared scan gives the partial rows of each template's own SQL (I27).
 //!
-//! `PAGELAYER_SCAN_SEEDS` sets the number of random cases.
+//! `PAGELAYER_SCAN_SEEDS` sets the number of random cases, and `PAGELAYER_SCAN_SEED` the first.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -516,12 +516,22 @@ async fn check_random_scan(case: &Case, seed: u64) -> usize {
 #[tokio::test]
 async fn random_templates_get_the_rows_of_their_own_sql() {
     const SEEDS_PER_TABLE: u64 = 12;
-    let seed_count = std::env::var("PAGELAYER_SCAN_SEEDS").map_or(24, |text| text.parse().unwrap());
+    let get_number =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let (start, seed_count) = (
+        get_number("PAGELAYER_SCAN_SEED", 0),
+        get_number("PAGELAYER_SCAN_SEEDS", 24),
+    );
     let mut compared_count = 0;
-    for first_seed in (0..seed_count).step_by(SEEDS_PER_TABLE as usize) {
+    for first_seed in (start..start + seed_count).step_by(SEEDS_PER_TABLE as usize) {
         let case = Case::start(first_seed).await;
         for seed in first_seed..first_seed + SEEDS_PER_TABLE {
             compared_count += check_random_scan(&case, seed).await;
+            // An expected error could have been a crash.
+            assert!(
+                case.process.ping().await.is_ok(),
+                "seed {seed} has ended the engine"
+            );
         }
     }
     println!("compared {compared_count} outputs");
