@@ -27,7 +27,9 @@ SELECT range AS event_id, hash(range) % 1000000 AS shipment_id,
 FROM range({row_count})"""
 FORMATS = ["parquet", "csv", "json"]
 SMALL_ROW_COUNT = 1000
-DIGEST_SQL = "SELECT count(*), bit_xor(hash(COLUMNS(*)::VARCHAR)) FROM t"
+# From CSV, a load infers a DECIMAL for `price`, and DuckDB a DOUBLE.
+DIGEST_SQL = """SELECT count(*), bit_xor(hash(COLUMNS(*)::VARCHAR))
+FROM (SELECT * REPLACE (price::DOUBLE AS price) FROM t)"""
 LOAD_STATEMENTS = [
     "INSERT INTO t FROM '{}'",
     "COPY t FROM '{}'",
