@@ -5,6 +5,24 @@
 dbt wraps each model in `BEGIN`, so its `CREATE TABLE AS` stayed in the main engine, where a changed catalog blocks checkpoints. Overlapping models kept them blocked for the whole run.
 Beside 150,000 rows/s, each fork took longer than the last, until the gateway cancelled every running model.
 
+## Result
+
+150,000 appended rows/s into 120 tables, and 5,000 upserted rows/s. The models read appended tables, and then sleep. The cluster and the clients share three cores of a machine with a load of over 100.
+0.3.1 ran once for each load, so the runs are not fully alternated.
+
+| Load | 0.3.1 | Now |
+| --- | --- | --- |
+| Eight models of 50 to 80 s, on four threads | 4 built, 5 forks | 8 built and no fork, in three runs |
+| Longest time between their snapshots | 13.5 s, while models were cancelled | 14.4 s (with the wait of 3 s, below), 15.2 s, 11.7 s |
+| One 15-minute model | Cancelled after 107 s | Still running when the gateway was killed after 845 s |
+| `ADD COLUMN` on another table beside it | Failed | 0.3 s |
+| Longest time between snapshots | 12.4 s until the cancellation | 16.2 s |
+| Gap in appends at a failover | 7.4 s | 1.9 s |
+| Upserted rows/s | 4,045 | 5,000 |
+
+Two runs miss the limit of 15 s. Neither had a fork, and their logs were not kept. In the run that has logs, no seal waited for a transaction, and the apply before the cut varied from 0.25 to 2.3 s.
+So the shared cores are the likely cause, which a run on idle cores has yet to confirm. Without the upserts, and with models that read no table, snapshots were at most 11 s apart.
+
 ## Options
 
 Only the chosen one was built.
