@@ -218,7 +218,8 @@ impl Runner {
                     .then(|| self.peers.get_context().environment.wall_time()),
             });
             if copier.replication_source.is_none() {
-                self.peers.record_cost(task.key, duration);
+                self.peers
+                    .record_cost(task.key, duration, copier.used_template.get().is_some());
                 if let Some((template, transfers)) = copier.used_template.get().cloned()
                     && !self.is_old_snapshot(task.snapshot)
                 {
