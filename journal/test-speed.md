@@ -7,19 +7,21 @@
 - **One `make --jobs`.** The installs, the three builds and the linters start together. The debug build and clippy have the lowest priority, because the Python tests wait only for the release build.
 - **Three workers for every four cores, up to 24,** each pinned to four cores. Neighboring ranges overlap, so the kernel can still balance them. One worker for each core left too little for the tests with deadlines.
 - **Work stealing, with the slowest tests first.** The longest test takes 145 s. `tests/slow_tests.txt` lists the eleven over 85 s; a stale line costs only time. The other tests keep their order, so they still share clusters.
+  Below 16 workers the order is unchanged: with two shared cores for each worker, both history tests and a benchmark test made too little progress beside the other slow tests.
 - **Thread pools follow the affinity.** The first attempt with 32 workers had 20,000 threads after a minute, of 32,768 process ids. DuckDB counts the host's cores whatever the affinity, and starts four asynchronous threads for each in every instance, so each gateway engine had 292 threads.
-  Even 16 workers reached about 15,000. The engine now takes both counts from its affinity, and the workers set `SLURM_CPUS_ON_NODE`, which DuckDB reads, for their own instances. 32 workers peak at 12,700.
+  Even 16 workers reached about 15,000. The engine now takes both counts from its affinity, and the workers set `SLURM_CPUS_ON_NODE`, which DuckDB reads, for their own instances. 32 workers peaked at 12,700.
   `async_threads = 0` was rejected for the gateway, because DuckDB's block allocator returns memory on those threads.
 
 ## Measurements
 
-Eight other builds and test runs shared the machine, at a load average of 90 to 160 and with a higher priority. So these are upper bounds, and no change was timed by itself.
+Eight other builds and test runs shared the machine, at a load average of 90 to 160 and with a higher priority. So these are upper bounds, and no change was timed by itself. `.ci/run` has not been timed on an idle machine.
 
 | Run | Time |
 | --- | --- |
 | Python tests, 16 workers, the engine of 0.3.1 | Stopped at 3,551 of 3,912 tests after 12:07 |
 | Python tests, 32 workers | 10:17, of which collection took 0:54 |
 | `.ci/run` from a fresh clone, 32 workers | 29:18: the release build took 15:57 on the cores that were left, the Python tests 11:10, and the Rust tests 2:22. The clone took 6.6 GB |
+| Python tests, 24 workers | 11:33 for 4,220 tests, with at most 8,800 threads |
 
 ## Intermittent failures
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 WORKER_CORE_COUNT = 4
+MIN_ORDERED_WORKER_COUNT = 16
 # The ids of the tests that take over 85 s. Most keep several cores busy, so keep the list short.
 SLOW_TESTS_PATH = Path(__file__).with_name("slow_tests.txt")
 
@@ -25,7 +26,9 @@ def pytest_configure(config):
 def pytest_collection_modifyitems(config, items):
     if worker := getattr(config, "workerinput", None):
         slow_ids = set(SLOW_TESTS_PATH.read_text().splitlines())
-        items[:] = order_tests(items, lambda item: item.nodeid in slow_ids, worker["workercount"])
+        # On few cores, the slow tests would starve each other, and the order saves little time.
+        if (worker_count := worker["workercount"]) >= MIN_ORDERED_WORKER_COUNT:
+            items[:] = order_tests(items, lambda item: item.nodeid in slow_ids, worker_count)
 
 
 def select_cores(cores, worker_index, worker_count):
