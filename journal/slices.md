@@ -20,7 +20,10 @@ DuckDB's C API has no file-system hook, so a slice must be a file.
 The lazily read indexes decided it, before the two were timed. The timing reads 200 cached blocks of a slice's file, or copies them from the snapshot's file and reads the copy.
 
 The mount is read-only, so the new pages cannot be written to it. A path is too short for them, and a mount without peers has no port. They go in `ioctl` requests of 16 KiB on an open file of the snapshot.
-That file also gives the slice its lease, and its end: the kernel closes it if the service dies. Letting the slice outlive that file would have left a resume record that nobody releases.
+That file also gives the slice its lease and its name: the kernel closes it if the service dies.
+
+**At first the slice also ended with that file, which was wrong.** `DETACH` returns while a cancelled statement still reads, and any failed read ended an engine. In a cold start of the target load, scan workers died 15 times on 7 hosts.
+Now the slice's own open files keep it, and a failed read in a worker fails only its statement.
 
 A mount of 0.3.1 fails the first request, and the service then tries no more for that snapshot. With such a mount, lookups, a row list and an incremental sum were answered rightly by the snapshot's engine.
 

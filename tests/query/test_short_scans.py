@@ -3,6 +3,8 @@
 import errno
 import fcntl
 import os
+import random
+import time
 from pathlib import Path
 
 import duckdb
@@ -163,6 +165,7 @@ def test_lookups_survive_the_loss_of_their_slice(start_cluster):
     assert client.query_value(LOOKUP.format(200_000)) == 200_000
     assert client.query_value(LOOKUP.format(300_000)) == 300_000
     assert count_slices(cluster) == 1
+    assert get_metric(cluster, "engine_failures_total") == 0
     for process in cluster.get_process_tree("query-0")[1:]:
         process.kill()
     wait_until(
@@ -171,6 +174,39 @@ def test_lookups_survive_the_loss_of_their_slice(start_cluster):
     initial_count = get_metric(cluster, "short_scans_total")
     assert client.query_value(LOOKUP.format(400_000)) == 400_000
     assert get_metric(cluster, "short_scans_total") == initial_count + 1
+
+
+def test_open_slice_is_readable_after_its_detachment(start_cluster):
+    cluster, client = start_with_orders(start_cluster)
+    (path,) = list_slice_paths(cluster)
+    with path.open("rb", buffering=0) as file:
+        expected = file.read()
+        cluster.execute("UPDATE orders SET value = 0")
+        cluster.seal()
+        assert client.query_value(LOOKUP.format(1)) == 0
+        wait_until(lambda: not path.exists(), "the old slice has lost its name")
+        assert os.pread(file.fileno(), len(expected), 0) == expected
+
+
+def test_cancelled_cold_scans_end_no_worker(start_cluster):
+    cluster, generator = start_cluster(*ARGUMENTS), random.Random(1)
+    cluster.execute(
+        "CREATE TABLE t AS SELECT range AS id, hash(range) AS value FROM range(4000000)"
+    )
+    cluster.seal()
+    client = QueryClient(cluster)
+    client.send("SELECT count(*) FROM t")
+    for index in range(30):
+        sql = f"SELECT {['max', 'median'][index % 2]}(value % {index + 2}) FROM t"
+        request = client.start_request(sql)
+        time.sleep(generator.uniform(0.005, 0.1))
+        request.close()
+        if index % 10 == 0:
+            cluster.execute(f"UPDATE t SET value = hash(id, {index}) WHERE id % 1000 = 0")
+            cluster.seal()
+    assert client.query_value("SELECT max(id + value % 1) FROM t") == 3_999_999
+    assert get_metric(cluster, "engine_failures_total") == 0
+    assert "Stale file handle" not in cluster.read_log("query-0")
 
 
 def test_slice_does_not_keep_an_old_snapshot(start_cluster):

@@ -335,7 +335,8 @@ fn handle_request(
                     Some(session) => session,
                     session => session.insert(ReaderSession::new(database, calls.clone())?),
                 };
-                let (reply, streams) = session.handle(request, streams)?;
+                let (reply, streams) = (session.handle(request, streams))
+                    .map_err(|error| crate::reader::contain_slice_error(database, error))?;
                 return Ok((Reply::Reader(reply), streams));
             }
             let session = match &mut state.session {

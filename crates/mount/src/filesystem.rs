@@ -357,7 +357,7 @@ impl fuser::Filesystem for Filesystem {
             return reply.error(Errno::EROFS);
         }
         let (handle, thread_id) = (derive_handle(request), request.pid());
-        if self.0.namespace.slices.find_by_number(number).is_some() {
+        if self.0.namespace.slices.open_slice(number, handle) {
             let flags = FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH;
             return reply.opened(FileHandle(handle), flags);
         }
@@ -376,7 +376,7 @@ impl fuser::Filesystem for Filesystem {
     fn read(
         &self,
         _request: &Request,
-        number: INodeNo,
+        _number: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u32,
@@ -388,7 +388,7 @@ impl fuser::Filesystem for Filesystem {
         let file = namespace.open_files.read().get(&handle.0).cloned();
         let (file, slice) = match file {
             Some(file) => (file, None),
-            None => match namespace.slices.find_by_number(number) {
+            None => match namespace.slices.find_by_handle(handle.0) {
                 Some(slice) => (slice.source.clone(), Some(slice)),
                 None => return reply.error(Errno::ESTALE),
             },

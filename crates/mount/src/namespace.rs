@@ -399,7 +399,7 @@ impl Namespace {
         self.insert_open_file(
             handle,
             OpenFile {
-                _record: record,
+                record: Some(record).into(),
                 is_preloading,
                 reader: (inode.file == FileId::Database && !is_preloading)
                     .then(|| crate::readers::ReaderRegistration::new(&pin, thread_id)),
@@ -419,9 +419,10 @@ impl Namespace {
     }
 
     pub fn close_file(&self, handle: u64) {
-        self.slices.remove_source(handle);
+        self.slices.close_handle(handle);
         let file = self.open_files.write().remove(&handle);
-        if file.is_some() {
+        if let Some(file) = file {
+            file.record.lock().take();
             metrics::gauge!("pagelayer_mount_open_files").decrement(1);
         }
     }

@@ -11,6 +11,7 @@ use pagelayer_client::{ClientError, Result, SnapshotPin};
 use pagelayer_core::{DatabaseId, PageRef, PageSpan, SnapshotId};
 use pagelayer_duckdb_format::Header;
 use pagelayer_rpc::protocol::storage::ReadPriority;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::database::Database;
@@ -42,8 +43,9 @@ pub enum ReadMode<'a> {
 }
 
 pub struct OpenFile {
-    /// First, so that the record is cleared before the pin and the inode are released.
-    pub _record: RecordSlot,
+    /// First, so that the record is cleared before the pin and the inode are released. `None` once
+    /// the kernel has closed the file, which a slice can still read through.
+    pub record: Mutex<Option<RecordSlot>>,
     pub database: Arc<Database>,
     pub target: InodeUse,
     pub pin: SnapshotPin,

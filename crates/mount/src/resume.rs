@@ -151,7 +151,7 @@ async fn restore_lease(
         let inode = pool.inherit_inode(*reader.record(), &handle);
         let target = inode.start_use(reader).await;
         let file = OpenFile {
-            _record: slot,
+            record: Some(slot).into(),
             database: database.clone(),
             target,
             pin,

@@ -4,8 +4,8 @@
 //! - A slice reads every page that it does not replace through the open file that it was sent on.
 //!   So it has that snapshot's page versions, and fails once that lease has ended (I29).
 //! - Only a holder of the snapshot's private nonce can add a slice, and only its name finds it.
-//! - A slice ends when that file is closed or this process exits. Its inode number is never used
-//!   again, so every later read fails with `ESTALE`.
+//! - A slice loses its name when that file is closed. Its own open files keep it, because a cancelled
+//!   statement can still read. After this process has exited, their reads fail with `ESTALE`.
 
 use std::sync::Arc;
 
@@ -45,6 +45,8 @@ struct Tables {
     by_source: FxHashMap<u64, Arc<Slice>>,
     by_name: FxHashMap<SliceName, Arc<Slice>>,
     by_number: FxHashMap<INodeNo, Arc<Slice>>,
+    /// By the handles of their own open files.
+    by_handle: FxHashMap<u64, Arc<Slice>>,
 }
 
 pub struct SliceDirectory {
@@ -137,9 +139,22 @@ impl SliceDirectory {
         self.tables.read().by_number.get(&number).cloned()
     }
 
-    /// Ends the slice or the upload, if any, of the file that was open as `handle`.
-    pub fn remove_source(&self, handle: u64) {
+    /// Returns false unless `number` is a slice that has its name.
+    pub fn open_slice(&self, number: INodeNo, handle: u64) -> bool {
+        let slice = self.find_by_number(number);
+        slice
+            .map(|slice| self.tables.write().by_handle.insert(handle, slice))
+            .is_some()
+    }
+
+    pub fn find_by_handle(&self, handle: u64) -> Option<Arc<Slice>> {
+        self.tables.read().by_handle.get(&handle).cloned()
+    }
+
+    /// Takes the handle of any file. Removes the name of a slice that was sent on it, or its upload.
+    pub fn close_handle(&self, handle: u64) {
         let mut tables = self.tables.write();
+        tables.by_handle.remove(&handle);
         tables.uploads.remove(&handle);
         if let Some(slice) = tables.by_source.remove(&handle) {
             tables.by_name.remove(&slice.name);

@@ -17,6 +17,7 @@ use pagelayer_engine_protocol::frame::Rows;
 use pagelayer_engine_protocol::reader::*;
 use pagelayer_engine_protocol::types::*;
 
+pub use self::slices::contain_slice_error;
 use crate::database::{Database, PooledQuery};
 use crate::duckdb::StatementType::*;
 use crate::duckdb::{Input, Signature, Statement, set_request_inputs, set_thread_inputs};

@@ -2,8 +2,11 @@
 
 use std::path::Path;
 
-use pagelayer_engine_protocol::types::{EngineResult, quote_identifier, quote_string};
+use pagelayer_engine_protocol::types::{
+    EngineError, EngineErrorKind, EngineResult, quote_identifier, quote_string,
+};
 
+use crate::database::Database;
 use crate::duckdb::{Connection, convert_path};
 
 /// Every connection of the process can then read the catalog `catalog_name`.
@@ -15,6 +18,16 @@ pub fn attach_slice(connection: &Connection, catalog_name: &str, path: &Path) ->
     connection
         .run(&format!("ATTACH {path} AS {name} (TYPE duckdb, READ_ONLY)"))
         .map(drop)
+}
+
+/// A failed read of a file ends any other engine. It leaves DuckDB valid, and a worker's files are
+/// disposable slices, so there it fails only its statement.
+pub fn contain_slice_error(database: &Database, mut error: EngineError) -> EngineError {
+    let is_file_error = error.cause.is_none() && error.message.starts_with("IO Error: ");
+    if database.reader.is_worker && error.is_fatal() && is_file_error {
+        error.kind = EngineErrorKind::Invalid;
+    }
+    error
 }
 
 /// A statement that reads the slice keeps it until its end.

@@ -307,6 +307,12 @@ impl Instance {
                 };
                 self.kill(reason)
             }
+            // No statement is to blame, and the message has the slice's secret name.
+            EngineErrorKind::Invalid
+                if self.id.is_worker() && error.message.starts_with("IO Error: ") =>
+            {
+                RequestError::Unavailable("the mount no longer serves a slice".to_owned())
+            }
             _ => error.into(),
         })
     }

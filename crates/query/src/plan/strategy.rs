@@ -155,6 +155,7 @@ impl Reuse {
         results: &ResultCache,
         cost: ScanCost,
     ) -> Result<Option<Output>> {
+        let _stage = enter_stage(Stage::Scan);
         let slot = self.take_slot(subject).await?;
         if subject.slot.insert(slot).is_bulk {
             return Ok(None);
