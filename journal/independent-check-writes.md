@@ -1,7 +1,7 @@
 # Independent check of the write path
 
 A model that wrote none of the code read each mechanism that was added after 0.3.1 against its invariant, and then built the cases that the code seemed to miss.
-All bugs below but those of HTTP parameters were predicted from the code. No run with faults found one.
+All bugs below but those of HTTP parameters were predicted from the code. No run with faults found one, but [one round failed](#an-unexplained-timeout) for an unknown reason.
 
 ## Bugs
 
@@ -35,6 +35,14 @@ The commits of `connect` had keys without the prefix `random-`, which would have
 `test_replaced_gateway_begins_no_transaction` sends a request right after SIGSTOP. The signal wakes one thread, and the others run until that thread has been scheduled.
 Under load, the gateway answered 3 of 150 such requests, and none of 150 once the harness waited for the stop. The test's own failure was not reproduced.
 
+## An unexplained timeout
+
+One round of the rolling upgrade from 0.3.1 (seed 9, 200 s) failed: `CREATE OR REPLACE TABLE` on a clone's gateway got no answer for 120 s. No other check failed.
+That gateway ran the new release, had already acknowledged writes, and did not acquire its lease again. Other tests shared the round's three cores. The round discards that gateway's log, so it may have hung or exited.
+
+- The same seed passed with the log kept and less load. That shows no fix.
+- 1,549 such statements on a clone took at most 2.5 s each, beside seals, pauses of the engine and abandoned appends.
+
 ## Read and tried without a finding
 
 | Mechanism | Cases |
@@ -46,6 +54,7 @@ Under load, the gateway answered 3 of 150 such requests, and none of 150 once th
 | History rounds | Seeds 7 and 8, with `--transaction-apply-limit=0`, 20 jobs and 20,000 rows/s: 116 faults, no violation. In the second, 212 applies were skipped, but no row was copied and no query moved, so the history checker covers neither |
 | Keys | An upgrade, a failback and a second upgrade answer each retry as a duplicate. After a failback, an expired key counts as new again |
 | Scripts that roll back | 48 combinations of a setting, a failure and earlier state |
+| Writes in WITH | 10 spellings before an UPDATE, a MERGE and an upsert. After the fix, each that DuckDB accepts runs once |
 | Proxies | 15 forms of statement, with an empty key and without one |
 | Joined updates | 300,000 rows with repeated matches, also partitioned and after the transaction's own inserts, in two storage versions, with failovers |
 | Loads | 51 cases of fractions and time ranges, and 66 forms in which users save one such file. One value with an exponent makes its column a DOUBLE, as documented |
@@ -55,5 +64,6 @@ Under load, the gateway answered 3 of 150 such requests, and none of 150 once th
 
 - A term's key clock starts at its newest key. If no key follows an expired one, a restart makes it a duplicate again for the retention.
 - A keyed `load` that is repeated after the retention stops at its first loaded file, and a new key would load that file again. Leave the loaded files out.
+- A new `DECIMAL` column refuses a later file with more decimal places, but an ingest or an `INSERT` rounds to its scale, where the `DOUBLE` of 0.3.1 kept the value. The manual says so.
 - A string in `IN ?` is cast as a literal is, so `"1.4"` matches the integer 1.
 - `estimated_size` and `pragma_storage_info` omit skipped rows.
