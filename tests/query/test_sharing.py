@@ -60,19 +60,20 @@ def create_query(expression="count(*)"):
     return f"SELECT {expression} AS value_{number} FROM {source} WHERE id % 7 = 1"
 
 
-def count_executions(cluster, name):
-    metrics = cluster.get_metrics(name).items()
-    return sum(value for key, value in metrics if key.startswith("pagelayer_query_executions"))
-
-
 def wait_until_owner(cluster, name):
     """Waits until `name` answers a query that query-0 has received."""
-    initial_count = count_executions(cluster, name)
+
+    def count_scans():
+        # A replication also runs on `name`, but is not a scan.
+        series = 'pagelayer_query_executions_total{execution="full"}'
+        return cluster.get_metrics(name).get(series, 0)
+
+    initial_count = count_scans()
 
     def has_answered():
         # It has no partial results, so only one owner runs it.
         assert QueryClient(cluster).query_value(create_query("median(id % 7)")) == 1
-        return count_executions(cluster, name) > initial_count
+        return count_scans() > initial_count
 
     wait_until(has_answered, f"query-0 forwards a query to {name}")
 
