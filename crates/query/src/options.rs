@@ -46,7 +46,7 @@ pub struct Options {
     pub partial_cache_size: Option<ByteSize>,
     /// A window with fewer rows is scanned, not refreshed incrementally. With 0, every query is
     /// analysed and refreshed incrementally where possible, even if that is slower.
-    #[arg(long, value_name = "COUNT", default_value_t = 500_000)]
+    #[arg(long, value_name = "COUNT", default_value_t = 50_000)]
     pub reuse_min_rows: u64,
     /// DuckDB's thread count [default: the core count].
     #[arg(long, value_name = "COUNT")]

@@ -28,7 +28,7 @@ const MIN_COPY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_COPY_TIMEOUT: Duration = Duration::from_secs(2);
 const SCAN_NANOSECONDS_PER_ROW: u64 = 10;
 /// Multiplies `--reuse-min-rows`.
-const LAG_FACTOR: u64 = 4;
+const LAG_FACTOR: u64 = 40;
 const MIN_COPY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
