@@ -15,6 +15,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [short-scans](short-scans.md) | Run row lists, lookups and short windows on slices, and narrow a row list's window |
 | [partial-results](partial-results.md) | Keep partial aggregates of row groups, and scan only new rows and the edges of a window |
 | [shared-scan](shared-scan.md) | Scan a row group once for all templates, with DuckDB's expressions for each distinct value and native cubes |
+| [native-cells](native-cells.md) | Merge cells in the service, keep edges as rows, and maintain both before each publication |
 | [reuse-elsewhere](reuse-elsewhere.md) | What 0.3.0 costs the queries that gain nothing from reuse |
 | [time-zone-rewrites](time-zone-rewrites.md) | Convert a filter's bound to stored values, instead of converting each row |
 | [shared-work](shared-work.md) | Forward a query to two owners, and copy partial results on demand |
