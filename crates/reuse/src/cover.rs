@@ -43,6 +43,15 @@ impl Gap {
         self.leaf.row_count
     }
 
+    /// About the edge rows that its scan returns. Only a cell with the leaf's last time counts,
+    /// because the others mostly have a few late rows.
+    pub fn estimate_edge_rows(&self) -> u64 {
+        let is_large = self
+            .edge
+            .is_some_and(|edge| edge.times.max >= self.leaf.times.max);
+        u64::from(is_large) * self.leaf.row_count
+    }
+
     pub fn is_edge(&self) -> bool {
         self.edge.is_some()
     }

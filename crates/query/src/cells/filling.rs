@@ -23,6 +23,17 @@ const TREE_SHARE_DIVISOR: u64 = 4;
 /// Edge rows are kept for the bounds of this many further seconds. Later ones are scanned again.
 const EDGE_LOOKAHEAD_SECONDS: u64 = 120;
 
+/// I23: once a round of scans has about this many edge rows, it takes no further template. All of
+/// them are in memory at once, with about 50 bytes each.
+pub const MAX_ROUND_EDGE_ROW_COUNT: u64 = 3_000_000;
+
+pub fn estimate_edge_rows(claims: &[Claim]) -> u64 {
+    claims
+        .iter()
+        .map(|claim| claim.gap.estimate_edge_rows())
+        .sum()
+}
+
 /// A template with its tables in one snapshot.
 pub struct Target {
     pub snapshot: Arc<Snapshot>,

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagelayer_analysis::{Result, TimeSet, Unsupported, get_partitioned_name};
+use pagelayer_analysis::{Result, TimeRange, TimeSet, Unsupported, get_partitioned_name};
 use pagelayer_duckdb_format::Catalog;
 use pagelayer_engine_protocol::types::TableName;
-use pagelayer_reuse::{Claim, Prediction, Preparation, TableVersion, Template};
+use pagelayer_reuse::{Claim, Gap, Prediction, Preparation, TableVersion, Template};
 use rustc_hash::FxHashMap;
 
 use super::filling::{Filler, Target};
@@ -26,6 +26,9 @@ const PASSED_EDGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// if updates keep undoing its work.
 const MAX_WINDOW_SCAN_COUNT: u64 = 3;
 const FREE_ROW_COUNT: u64 = 16 << 20;
+/// Edges with more rows are loaded for one part of the predicted bounds at a time.
+const MAX_UNDIVIDED_ROW_COUNT: u64 = 300_000;
+const BOUND_PART_COUNT: u64 = 16;
 
 /// The stored tables of each table, by schema and name.
 pub type StoredTables = FxHashMap<(String, String), Vec<String>>;
@@ -52,6 +55,24 @@ pub struct Job {
     has_gaps: bool,
     lacks_cells: bool,
     pub has_failed: bool,
+}
+
+/// If `bounds` lack many edge rows, only the gaps of their earliest part that has any.
+fn list_first_edge_gaps(target: &Target, bounds: TimeRange, now: Instant) -> Vec<Gap> {
+    let list_gaps = |bounds| (target.template.cells).list_edge_gaps(&target.tables, bounds, now);
+    let gaps = list_gaps(bounds);
+    if gaps.iter().map(Gap::estimate_edge_rows).sum::<u64>() <= MAX_UNDIVIDED_ROW_COUNT {
+        return gaps;
+    }
+    let width = bounds.max.abs_diff(bounds.min) / BOUND_PART_COUNT;
+    let get_prefix = |count| {
+        TimeRange::new(
+            bounds.min,
+            bounds.min.saturating_add_unsigned(count * width),
+        )
+    };
+    let mut parts = (1..BOUND_PART_COUNT).map(get_prefix).map(list_gaps);
+    parts.find(|gaps| !gaps.is_empty()).unwrap_or(gaps)
 }
 
 impl Job {
@@ -142,8 +163,14 @@ impl Job {
         let list_leaves = |&times: &_| template.cells.list_missing_leaves(tables, times);
         let mut gaps = Vec::from_iter(self.times.get_ranges().iter().rev().flat_map(list_leaves));
         self.lacks_cells = !gaps.is_empty();
-        for bounds in self.edge_requests.iter().flat_map(|request| request.bounds) {
-            gaps.extend(template.cells.list_edge_gaps(tables, bounds, now));
+        // Every request needs the new cells, so those do not wait for edges.
+        for request in self.edge_requests.iter().filter(|_| !self.lacks_cells) {
+            gaps.extend(
+                request
+                    .bounds
+                    .into_iter()
+                    .flat_map(|bounds| list_first_edge_gaps(&self.target, bounds, now)),
+            );
         }
         self.has_gaps = !gaps.is_empty();
         let is_background = priority == ScanPriority::Background;

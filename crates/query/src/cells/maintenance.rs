@@ -16,7 +16,7 @@ use pagelayer_reuse::{Demand, Template};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinSet;
 
-use super::filling::Filler;
+use super::filling::{Filler, MAX_ROUND_EDGE_ROW_COUNT, estimate_edge_rows};
 use super::job::{Job, RENEWAL_INTERVAL, StoredTables, list_stored_tables};
 use crate::engines::Settings;
 use crate::execute::Executor;
@@ -30,8 +30,9 @@ const UNUSED_EDGE_TIMEOUT: Duration = Duration::from_secs(60);
 const EDGE_SHARE_DIVISOR: u64 = 3;
 /// A template without a recent request gets its new cells this often.
 const COLD_INTERVAL: Duration = Duration::from_secs(120);
-/// Cells, then their edges, then edges within those. The background continues after that.
-const MAX_ROUND_COUNT: usize = 4;
+/// The background continues after this many rounds of scans. A fill moves to the latest snapshot sooner.
+const MAX_ROUND_COUNT: usize = 16;
+const MAX_FILL_ROUND_COUNT: usize = 4;
 /// The tables whose templates the background fills at a time.
 const MAX_FILL_COUNT: usize = 4;
 
@@ -253,15 +254,22 @@ impl Maintainer {
             }
         }
         let targets = Vec::from_iter(jobs.iter().map(|job| job.target.clone()));
+        let max_round_count = match group.key.is_incomplete {
+            true => MAX_FILL_ROUND_COUNT,
+            false => MAX_ROUND_COUNT,
+        };
         for round in 0.. {
             let is_current = priority == ScanPriority::Background
                 || self.snapshot_id.load(Ordering::Relaxed) == snapshot.id.0;
-            let may_claim = is_current && round < MAX_ROUND_COUNT;
+            let may_claim = is_current && round < max_round_count;
             let claim_or_finish = move || {
-                let claims = Vec::from_iter(
-                    jobs.iter_mut()
-                        .map(|job| job.claim_gaps(priority, may_claim)),
-                );
+                let mut edge_row_count = 0;
+                let claims = Vec::from_iter(jobs.iter_mut().map(|job| {
+                    let has_space = edge_row_count < MAX_ROUND_EDGE_ROW_COUNT;
+                    let claims = job.claim_gaps(priority, may_claim && has_space);
+                    edge_row_count += estimate_edge_rows(&claims);
+                    claims
+                }));
                 if claims.iter().all(Vec::is_empty) {
                     jobs.into_iter().for_each(|job| job.finish_work(priority));
                     return None;

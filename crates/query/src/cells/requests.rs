@@ -9,7 +9,7 @@ use pagelayer_analysis::{Result, TimeSet, Unsupported};
 use pagelayer_reuse::{Claim, Cover, Gap};
 use parking_lot::Mutex;
 
-use super::filling::{Filler, Target};
+use super::filling::{Filler, MAX_ROUND_EDGE_ROW_COUNT, Target, estimate_edge_rows};
 use crate::scans::ScanPriority;
 use crate::statements::get_current_instant;
 
@@ -157,6 +157,11 @@ impl WaitingRequests {
         {
             let template = &other.template;
             if targets.len() < MAX_TARGET_COUNT
+                && claims
+                    .iter()
+                    .map(|claims| estimate_edge_rows(claims))
+                    .sum::<u64>()
+                    < MAX_ROUND_EDGE_ROW_COUNT
                 && can_share_scans(target, other)
                 && !targets
                     .iter()
