@@ -4,7 +4,7 @@
 
 **Decision.** The service merges cells itself. It keeps edges as rows that DuckDB has evaluated, merges each window's interior once for each snapshot, and does both before the publication. A template's first request is its fill. docs/internals/incremental-refresh.md describes it.
 
-All runs are `bench dashboards panels --quick` at 9.6 refreshes a second, on four cores that compilers kept fully busy. So CPU times are comparable, and wall times are too high. Each figure is one run.
+Unless it says otherwise, a run is `bench dashboards panels --quick` at 9.6 refreshes a second, on four cores that compilers kept fully busy. So CPU times are comparable, and wall times are too high. Each figure is one run.
 The plan cache, the prepared final statement and the shared scan arrived at the same time, so **this part has no end-to-end gain of its own**; the stage times below are its own.
 
 ## Designs considered
@@ -36,6 +36,12 @@ The plan cache, the prepared final statement and the shared scan arrived at the 
 | 19 of 344 panels ran in full, and the engines used 0.85 cores | One row group with sparse old rows had more than one group for each four rows, which rejected the whole series. 0.3.1 had scanned that row group at each request instead | A scan may use the rows that earlier ones have left. No panel was rejected, and the engines used 0.29 cores |
 | A first view's scan served 1.5 templates | Each panel claimed 64 row groups as soon as its own first scan had ended | Requests take turns, and steps grow: 3.6 templates. The first views took 60 instead of 80 CPU-seconds in the engines, although they filled 18% more rows |
 | A query with `now()` in a joined table's filter crashed the scan worker at each request | Each request had a new template, so the quarantine never matched | A text whose templates do not recur loses its first fills |
+| With the dense load below, the service grew to 6 GB, and a refresh took 4.4 s at the median | One round loaded 29 s of edge rows for all 55 templates at once, and new cells waited for it. Tests also shared the cores | A round has about 3 million edge rows, for the earliest bounds, after the cells. The next run had idle cores, so only its memory is comparable |
+
+## Dense edges
+
+`--jobs 1 --rows-per-second 28000 --history-seconds 600 --dashboards 12 --window-rows 8000000`, for 30 s on mostly idle cores: every window is five minutes long, and starts among 28,000 rows a second.
+A refresh took 4.6 ms at the median, 11 at p90 and 270 at worst. 20 of 931 incremental requests waited for an edge. The service and its engines used 9.0 ms of CPU a panel, and the service peaked at 2.6 GB, without reaching its budget.
 
 ## `--reuse-min-rows`
 
@@ -54,4 +60,5 @@ A window counts whole row groups, so the last two differ only for tables of unde
 - **A rewritten last row group is scanned whole.** A seal appends about 25,000 rows to a table here, but a template scans 102,000. Fingerprints cannot show that the old row group is a prefix of the new one; the gateway would have to say so, or leave small row groups alone for longer.
 - **A tree is derived from its predecessor, but finding the changed row groups still compares all fingerprints,** without hashing them. The layout itself is also read for all row groups of a changed table.
 - **Very late rows need no scan only while each is alone in its bucket.** Loading the edges of all windows for the first time scanned about 20 row groups for each template.
+- **Edge rows are as wide as DuckDB returns their keys,** with 8 bytes for each time. A dense template keeps 17 MB of them.
 - A join to a small dimension still runs in the final statement, not as a mapping of group codes.
