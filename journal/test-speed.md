@@ -30,5 +30,6 @@ Eight other builds and test runs shared the machine, at a load average of 90 to 
 | A restarted metadata node accepted a revoked token | The node had learned of the revocation from the leader's view, and the quorum of the other two had committed it. Its own log lacked the entry | The test stops another member first, so the quorum includes the node |
 | A probe of a query service was refused for 10 minutes | The test crashes engines, and the probe `SELECT 1` had run on dying ones, so the quarantine refused its text | Each probe has another text |
 | Four benchmark and client tests exceeded their deadlines, at a load average of 180 | The first list of slow tests had all over 45 s, with every parameter. So all benchmark programs, which use several cores each, ran at once and on neighboring workers | The list names single cases over 85 s, spread over the cores, and there are 24 workers |
+| The history test with maintenance had session jobs without an acknowledged write, twice, on two cores that other programs shared | Not established. Those jobs wrote 3 rows in one such run, and 155 in another with the same binary; 0.3.1 gave 153. It passed in every run on four cores | None |
 | None observed | `up` reported a cluster as ready before each process had loaded the tokens, and while the placement of more than three storage nodes was moving | It waits for both |
 | None observed | A restarted `up` could take a port that another cluster had reserved since, because both bind with `SO_REUSEADDR` | Each reservation also holds an abstract Unix socket with the port's number |
