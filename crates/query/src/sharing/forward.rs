@@ -163,15 +163,7 @@ impl Dispatcher {
             self.runner.get_load().max(forwarded_count),
             self.locality.is_warm(key.template_hash),
         );
-        let max_load = match is_warm {
-            // A dashboard's panels arrive together, and have the same owners.
-            true if self.locality.is_quick(key.template_hash) => {
-                limit.warm.max(self.runner.get_queueing_load())
-            }
-            true => limit.warm,
-            false => limit.cold,
-        };
-        match load < max_load {
+        match load < if is_warm { limit.warm } else { limit.cold } {
             true => Ok(()),
             false => Err(Refusal::Busy { load, is_warm }),
         }

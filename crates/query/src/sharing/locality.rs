@@ -13,7 +13,6 @@ use crate::options::SharingMode;
 const MAX_TEMPLATE_COUNT: usize = 32_768;
 /// A slower query that reuses nothing is spread best by the load balancer.
 const MIN_SCAN_DURATION: Duration = Duration::from_millis(250);
-const MAX_QUICK_DURATION: Duration = Duration::from_millis(25);
 const MIN_LOCAL_SCORE: u8 = 3;
 /// Other literals or a redefined view can make a template shareable again.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(600);
@@ -22,8 +21,8 @@ pub struct Locality {
     mode: SharingMode,
     scores: Cache<u64, u8>,
     refusal_times: Cache<u64, Instant>,
-    /// The templates whose last execution on this service lacked no partial results, with its duration.
-    warm_templates: Cache<u64, Duration>,
+    /// The templates whose last execution on this service lacked no partial results.
+    warm_templates: Cache<u64, ()>,
 }
 
 impl Locality {
@@ -54,19 +53,13 @@ impl Locality {
         self.warm_templates.get(&template_hash).is_some()
     }
 
-    /// Whether a query would rather wait here for a core than take another round trip.
-    pub fn is_quick(&self, template_hash: u64) -> bool {
-        (self.warm_templates.get(&template_hash))
-            .is_some_and(|duration| duration <= MAX_QUICK_DURATION)
-    }
-
     pub fn record_own_execution(&self, template_hash: u64, summary: ExecutionSummary) {
         match summary.kind {
             ExecutionKind::Cached => {}
             ExecutionKind::Full if summary.has_template => {
                 self.warm_templates.remove(&template_hash);
             }
-            _ => self.warm_templates.insert(template_hash, summary.duration),
+            _ => self.warm_templates.insert(template_hash, ()),
         }
     }
 
@@ -94,31 +87,6 @@ mod tests {
     use ExecutionKind::{Cached, Full, Incremental};
 
     use super::*;
-
-    #[test]
-    fn template_is_quick_after_a_short_execution_that_lacked_nothing() {
-        let locality = Locality::new(SharingMode::Forward);
-        for (kind, milliseconds, has_template, expected) in [
-            (Incremental, 900, true, false),
-            (Incremental, 1, true, true),
-            (Cached, 900, false, true),
-            (Full, 1, true, false),
-            (Full, 3, false, true),
-        ] {
-            let summary = ExecutionSummary {
-                kind,
-                duration: Duration::from_millis(milliseconds),
-                has_template,
-                max_clock_time: None,
-            };
-            locality.record_own_execution(1, summary);
-            assert_eq!(
-                locality.is_quick(1),
-                expected,
-                "{kind:?} in {milliseconds} ms"
-            );
-        }
-    }
 
     #[test]
     fn only_long_scans_without_reuse_become_local() {

@@ -21,11 +21,6 @@ const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
 pub const READMISSION_INTERVAL: Duration = Duration::from_secs(1);
 /// First views must not outweigh the refreshes that follow them.
 const MAX_QUERY_COST: Duration = Duration::from_millis(200);
-/// A longer refresh has waited for a fill. More owners would only repeat that fill.
-const MAX_REFRESH_COST: Duration = Duration::from_millis(10);
-/// A service reports at least this load. Each further owner scans its table's new rows again, so a
-/// table must not get more of them while the group is nearly idle (journal/refresh-path-profile.md).
-const MIN_LOAD_CORES: f32 = 0.5;
 /// At each announcement, so costs halve in about 30 s.
 const COST_DECAY_FACTOR: f32 = 0.95;
 const MIN_KEY_COST_SECONDS: f32 = 0.001;
@@ -101,13 +96,11 @@ impl Peers {
         route
     }
 
-    pub(super) fn record_cost(&self, key: RoutingKey, duration: Duration, has_template: bool) {
-        let max_cost = if has_template {
-            MAX_REFRESH_COST
-        } else {
-            MAX_QUERY_COST
-        };
-        let (mut costs, cost) = (self.costs.lock(), duration.min(max_cost).as_secs_f32());
+    pub(super) fn record_cost(&self, key: RoutingKey, duration: Duration) {
+        let (mut costs, cost) = (
+            self.costs.lock(),
+            duration.min(MAX_QUERY_COST).as_secs_f32(),
+        );
         costs.total += cost;
         for hash in [key.table_hash, key.template_hash] {
             if costs.by_key.len() < MAX_COST_KEY_COUNT || costs.by_key.contains_key(&hash) {
@@ -123,8 +116,8 @@ impl Peers {
             *cost *= COST_DECAY_FACTOR;
             *cost >= MIN_KEY_COST_SECONDS
         });
-        let idle_total =
-            MIN_LOAD_CORES * ANNOUNCEMENT_INTERVAL.as_secs_f32() / (1.0 - COST_DECAY_FACTOR);
+        // On a nearly idle service, a few queries must not count as a large share.
+        let idle_total = 0.1 * ANNOUNCEMENT_INTERVAL.as_secs_f32() / (1.0 - COST_DECAY_FACTOR);
         KeyCosts::new(costs.total.max(idle_total), costs.by_key.clone())
     }
 

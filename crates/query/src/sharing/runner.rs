@@ -218,8 +218,7 @@ impl Runner {
                     .then(|| self.peers.get_context().environment.wall_time()),
             });
             if copier.replication_source.is_none() {
-                self.peers
-                    .record_cost(task.key, duration, copier.used_template.get().is_some());
+                self.peers.record_cost(task.key, duration);
                 if let Some((template, transfers)) = copier.used_template.get().cloned()
                     && !self.is_old_snapshot(task.snapshot)
                 {
