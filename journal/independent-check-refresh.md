@@ -50,3 +50,30 @@ that a short scan lacks the workaround for zoned casts, which the printer applie
 | `test_background_fill_that_crashes_is_refused_on_later_snapshots` | Crashes the workers too | Yes |
 | The other tests of sharing | Route through 64 views, because owners follow the table's name | Yes |
 | The differential, and the histories | Add short queries, require `execution` in each reply, and raise the format level | Stricter |
+
+## The second check
+
+Another tester, who also wrote none of the code, read the commits from fec75121 to b440be6c, and ran the binaries of bb5568e1 and d735570d. It found no wrong answer, leak or regression, and changed no code.
+Apart from the differential's, the numbers of requests are rounded. The scripts were not kept.
+
+| Part | Cases | Requests | Result |
+| --- | --- | --- | --- |
+| The differential | Seeds from 90000 on: 13 seeds, with 83,200 panel queries, of which 38,549 were incremental, and 16,640 short queries | 99,840 | No difference |
+| Reproductions of the faults that 0.3.1 fixed | 88 scripts | | 87 pass |
+| Casts of holes | 53 expressions around a time or an epoch literal, with typed and overloaded macros. The first value is midnight, which passes a proof with a wrong cast | 420 | No difference |
+| Positions of holes | A view's or a macro's constant with the literal's text and a cast to DATE or BOOLEAN, while the literal moves through up to 109 offsets. `>=`, `BETWEEN`, `NOT IN`, `IS DISTINCT FROM` and row comparisons | 2,700 | No difference |
+| Cached constants | Chains of up to three casts, shifts and truncations, at the offset changes of six zones, grouped by `floor(extract(epoch from t)/43200)*43200` | 1,600 | No difference |
+| Shared fills | 12 concurrent first views after each of 25 seals, while 6 other clients disconnect and some templates fail | 450 | No difference |
+| Failed reads of slices (d735570d) | 4 kills of the mount, 4 revocations of its leases, and 70 s without storage nodes | 3,300 | No difference, and no slice's path in a reply. 6 requests failed with their snapshot's lease or engine |
+| Grants, over HTTP, Flight SQL and PostgreSQL | A limited token sends what a wider one has cached: plans, descriptions, `SET VARIABLE` and scripts. A view, a macro, `USE` or a variable comes to name a forbidden table. A revocation between two uses of a prepared or a session statement | 600 | Each is refused |
+
+The failing script requires that six equal queries with large results end within a factor of 3. One runs first and then five at once, which needs more than the three shared cores that it had.
+There it fails on 0.3.1 too: the ratios were 3.2 and 3.3, against 4.0, 4.2 and 3.2.
+
+A token cannot be narrowed, because a revoked token's name is not reused. The check gave the same texts to a new, narrower token.
+
+**The fix of a marker's cast (198d85c8) covers its kind.** A view's constant can still have a literal's position, length and text. But the plan had the literal's own cast at that position in each
+form that was inspected, even to INTEGER, so another cast is a disagreement, and the literal is no hole. With parameters, the tree and the plan come from the same printed text.
+
+Wrong guess: that an integer literal beside an INTEGER column has no cast, so that a view's `AND 1` would make it a BOOLEAN, which passes the proof for 1.
+Not tested: a read of a slice that fails and later succeeds, which takes 5 minutes without a replica. A scan then repeats its statement on the same slice.
