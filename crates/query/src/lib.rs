@@ -18,7 +18,6 @@ mod peer_port;
 mod plan;
 mod process;
 mod registry;
-#[allow(dead_code, unused_imports)]
 mod scans;
 mod service;
 mod session;
