@@ -115,9 +115,9 @@ def test_query_that_is_rewritten_with_the_current_time_is_quarantined(start_clus
     client = QueryClient(cluster)
     sql = """SELECT sum(a.id * b.id % 7) FROM t a JOIN t b ON a.id % 2 = b.id % 2
         WHERE a.ts > now() - INTERVAL 1 DAY"""
-    # One crash ends the fills, one the rewriting, and up to three refuse the client's text.
+    # One crash ends the rewriting, and up to three refuse the client's text.
     crash_counts = [crash_engines_of_query(cluster, client, sql) for _ in range(5)]
-    assert (crash_counts[0], crash_counts[-1]) == (1 + has_fills, 0)
+    assert (crash_counts[0], crash_counts[-1]) == (1, 0)
     assert "Rewrite" in cluster.read_log("query-0")
     assert "has crashed the engine" in get_error(client, sql)
 

@@ -15,7 +15,8 @@ fn run_sweep(arguments: &[&str]) -> serde_json::Value {
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let totals = &run_sweep(&["--seeds=24"])["totals"];
+    // Fork engines are rare, about one for every five seeds, so fewer seeds can miss that path.
+    let totals = &run_sweep(&["--seeds=72"])["totals"];
     for name in [
         "faults",
         "writes",
