@@ -16,6 +16,7 @@ The [manual](../README.md#documentation) describes the product as it is now. The
 | [partial-results](partial-results.md) | Keep partial aggregates of row groups, and scan only new rows and the edges of a window |
 | [shared-scan](shared-scan.md) | Scan a row group once for all templates, with DuckDB's expressions for each distinct value and native cubes |
 | [native-cells](native-cells.md) | Merge cells in the service, keep edges as rows, and maintain both before each publication |
+| [final-statements](final-statements.md) | Finish a panel in a prepared statement that reads only its inputs; the gain of each part of the refresh path |
 | [reuse-elsewhere](reuse-elsewhere.md) | What 0.3.0 costs the queries that gain nothing from reuse |
 | [time-zone-rewrites](time-zone-rewrites.md) | Convert a filter's bound to stored values, instead of converting each row |
 | [shared-work](shared-work.md) | Forward a query to two owners, and copy partial results on demand |
