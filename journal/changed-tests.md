@@ -123,3 +123,11 @@ A model that wrote none of these fixes compared each changed test with its form 
 | `tests/test_limited_tokens.py` | HTTP gets `(SELECT ?)` for `[?]` | As strict: the parameter has no type in either form, and Flight gets the original |
 | `test_load_mistakes_headers_and_totals`, `test_load_guesses_numbers_and_separators` | Three expected failures now assert the present result | Not fixes: the manual now states both rules |
 | `crates/engine/tests/engine/files.rs` | Expects `1.10` instead of `1.1` | Stricter: the values are those of the file. It had failed since that fix |
+
+## Tests that the changes of the seal and the refresh path affected
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `the_first_seeds_keep_every_promise` | Sweeps 72 seeds, because the first 24 no longer start a fork's engine | Reviewed by another model. Stricter about violations, and slightly weaker about each counter being above zero. Those 72 seeds start 9 fork engines, and 11 on 0.3.1 |
+| `test_query_that_is_rewritten_with_the_current_time_is_quarantined` | For a while it expected two crashes at the first attempt | Restored: a self-join's first request no longer fills |
+| `test_stored_rows_equal_the_query` | Writes to another table while its statement runs | The same assertions. It failed when a seal fell directly before the statement: no later seal was due, so none moved the query. Not independently reviewed |

@@ -58,7 +58,7 @@ Apart from the differential's, the numbers of requests are rounded. The scripts 
 
 | Part | Cases | Requests | Result |
 | --- | --- | --- | --- |
-| The differential | Seeds from 90000 on: 13 seeds, with 83,200 panel queries, of which 38,549 were incremental, and 16,640 short queries | 99,840 | No difference |
+| The differential | Seeds 90000 to 90024. The first 13 had 83,200 panel queries, of which 38,549 were incremental, and 16,640 short queries | 170,914 | Two differences, below |
 | Reproductions of the faults that 0.3.1 fixed | 88 scripts | | 87 pass |
 | Casts of holes | 53 expressions around a time or an epoch literal, with typed and overloaded macros. The first value is midnight, which passes a proof with a wrong cast | 420 | No difference |
 | Positions of holes | A view's or a macro's constant with the literal's text and a cast to DATE or BOOLEAN, while the literal moves through up to 109 offsets. `>=`, `BETWEEN`, `NOT IN`, `IS DISTINCT FROM` and row comparisons | 2,700 | No difference |
@@ -66,6 +66,9 @@ Apart from the differential's, the numbers of requests are rounded. The scripts 
 | Shared fills | 12 concurrent first views after each of 25 seals, while 6 other clients disconnect and some templates fail | 450 | No difference |
 | Failed reads of slices (d735570d) | 4 kills of the mount, 4 revocations of its leases, and 70 s without storage nodes | 3,300 | No difference, and no slice's path in a reply. 6 requests failed with their snapshot's lease or engine |
 | Grants, over HTTP, Flight SQL and PostgreSQL | A limited token sends what a wider one has cached: plans, descriptions, `SET VARIABLE` and scripts. A view, a macro, `USE` or a variable comes to name a forbidden table. A revocation between two uses of a prepared or a session statement | 600 | Each is refused |
+
+In seed 90013, embedded DuckDB raises a conversion error for `id::SMALLINT < 4000`, and the service answers. In a minimal case, the overflowing rows are outside the time filter, the answer is right, and 0.3.1 behaves the same.
+The query of seed 90020 has the same filter. Its log was deleted unread, so the same cause is inferred. Other long seeds can fail on this filter too.
 
 The failing script requires that six equal queries with large results end within a factor of 3. One runs first and then five at once, which needs more than the three shared cores that it had.
 There it fails on 0.3.1 too: the ratios were 3.2 and 3.3, against 4.0, 4.2 and 3.2.

@@ -1,5 +1,7 @@
 """A write stores the right rows also if its query moves to a second engine, or calls `nextval`."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import pytest
 
 from tests.regressions.outcome_support import check_one_of
@@ -14,6 +16,7 @@ SETUP = [
     """CREATE TABLE tariffs AS SELECT range AS tariff, range % 6 AS max_weight,
         range % 4 AS min_distance FROM range(1100)""",
     "CREATE SEQUENCE ids",
+    "CREATE TABLE heartbeats (id INTEGER)",
 ]
 # The query, and the counts of its rows and of its values.
 CASES = {
@@ -35,9 +38,13 @@ def test_stored_rows_equal_the_query(start_cluster, case, trigger):
     query, *expected_counts = CASES[case]
     # `sleep_ms` stands for any query that is older than 750 ms at a seal.
     column = {"long": "(SELECT sleep_ms(3000)) IS NULL", "nextval": "nextval('ids')"}
-    cluster.execute(
-        f"CREATE TABLE copy AS SELECT *, {column.get(trigger, 1)} AS other FROM ({query})"
-    )
+    sql = f"CREATE TABLE copy AS SELECT *, {column.get(trigger, 1)} AS other FROM ({query})"
+    with ThreadPoolExecutor(1) as executor:
+        statement = executor.submit(cluster.execute, sql)
+        # A seal is only due, and moves the query, while there is an unsealed write.
+        while not wait([statement], timeout=0.2).done:
+            cluster.execute("INSERT INTO heartbeats VALUES (1)")
+        statement.result()
     moved_count = cluster.sum_metric(LONG_QUERY_METRIC, cluster.get_active_gateway())
     assert moved_count == (trigger == "long")
     check_one_of(
